@@ -11,6 +11,7 @@
 #[macro_use(eprintln, println)]
 extern crate anstream;
 
+mod aging;
 mod args;
 mod cast;
 mod converge;

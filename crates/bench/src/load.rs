@@ -1,4 +1,5 @@
 //! Filling the lists before a run, with batches of adds at each household's home replica, as fast as it takes them.
+//! A scenario may then give them a past.
 
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use trellis_api::request::Call;
 use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Op};
 use trellis_client::{Client, Error, Route, Submission};
 
+use crate::aging::Past;
 use crate::converge::{self, Stage};
 use crate::ledger::{Checks, Ledger};
 use crate::names;
@@ -20,6 +22,7 @@ const WINDOW: usize = 512;
 /// The most edits that the store takes in one call.
 const MAX_BATCH: usize = 100;
 const LISTS_PER_THREAD: f64 = 200_000.0;
+const PAST_EDITS_PER_THREAD: f64 = 10e6;
 const MOST_THREADS: u32 = 8;
 /// An edit's id may expire after a minute, and then nothing says whether it counted.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(45);
@@ -48,12 +51,17 @@ pub fn load(plan: &Plan, rate: Option<f64>, violations: &mut Violations) -> Resu
         "this seed's lists are loaded already; use --skip-load or another seed"
     );
     let lists = f64::from(plan.population.count) * plan.share();
-    let threads = ((lists / LISTS_PER_THREAD).ceil() as u32).clamp(1, MOST_THREADS);
-    let style = ProgressStyle::with_template("loading {wide_bar} {human_pos}/{human_len} lists, {eta} left")?;
-    let progress = ProgressBar::new(lists as u64).with_style(style);
+    let past_edits = plan.scenario.lists.past_edits * plan.share();
+    let threads = (lists / LISTS_PER_THREAD).max(past_edits / PAST_EDITS_PER_THREAD);
+    let threads = (threads.ceil() as u32).clamp(1, MOST_THREADS);
+    let progress = progress_of(lists as u64, "lists")?;
     let (started, rate) = (Instant::now(), rate.map_or(f64::INFINITY, |rate| rate / f64::from(threads)));
-    let items =
-        on_threads(vec![(); threads as usize], async |thread, ()| fill(plan, thread, rate, &progress).await)?;
+    let items = on_threads(vec![(); threads as usize], async |thread, ()| {
+        let homes = plan.homes(thread).inspect(|_| progress.inc(1));
+        let batches = homes
+            .flat_map(|side| batches(&plan.population, side).into_iter().map(move |batch| (side, batch)));
+        send(plan, thread, batches, rate, &progress).await
+    })?;
     let loaded = Loaded {
         lists: progress.position(),
         items: items.iter().sum(),
@@ -61,6 +69,10 @@ pub fn load(plan: &Plan, rate: Option<f64>, violations: &mut Violations) -> Resu
     };
     progress.finish_and_clear();
     eprintln!("loaded {} lists with {} items in {:.0} s", loaded.lists, loaded.items, loaded.seconds);
+
+    if past_edits > 0.0 {
+        age(plan, threads, rate)?;
+    }
 
     // Loading can outrun replication, and the run should not begin with its backlog.
     let population = &plan.population;
@@ -81,36 +93,56 @@ pub fn load(plan: &Plan, rate: Option<f64>, violations: &mut Violations) -> Resu
     Ok(loaded)
 }
 
-/// Returns how many items it added.
-async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> Result<u64> {
+fn age(plan: &Plan, threads: u32, rate: f64) -> Result<()> {
+    let pasts = Vec::from_iter((0..threads).map(|index| Past::new(plan, Part { index, of: threads })));
+    let (progress, started) =
+        (progress_of(pasts.iter().map(Past::edits_left).sum(), "past edits")?, Instant::now());
+    on_threads(pasts, async |thread, past| {
+        send(plan, thread, past.inspect(|_| progress.inc(1)), rate, &progress).await
+    })?;
+    progress.finish_and_clear();
+    eprintln!("sent {} past edits in {:.0} s", progress.position(), started.elapsed().as_secs_f64());
+    Ok(())
+}
+
+fn progress_of(count: u64, what: &'static str) -> Result<ProgressBar> {
+    let style = ProgressStyle::with_template("loading {wide_bar} {human_pos}/{human_len} {msg}, {eta} left")?;
+    Ok(ProgressBar::new(count).with_style(style).with_message(what))
+}
+
+/// Returns how many edits the batches had.
+async fn send(
+    plan: &Plan,
+    thread: Part,
+    mut batches: impl Iterator<Item = (Side, BatchRequest)>,
+    rate: f64,
+    progress: &ProgressBar,
+) -> Result<u64> {
     let mut pipeline = plan.connect::<(Region, Option<Instant>)>().await?;
     // At a set rate, a fiftieth of a second's items.
     let window = WINDOW.min((rate / 50.0 / plan.scenario.lists.median_items + 1.0) as usize);
     let routes = plan.routes(Route::Region);
     let submission =
         |call, region: Region| Submission { call, route: routes[usize::from(region)].clone(), session: 0 };
-    let (mut homes, mut finished, mut items) = (plan.homes(thread), Vec::new(), 0);
+    let (mut finished, mut items) = (Vec::new(), 0);
     let (began, mut last_told, mut last_taken) = (Instant::now(), Instant::now(), Instant::now());
     loop {
         let ahead = Duration::from_secs_f64(items as f64 / rate).saturating_sub(began.elapsed());
         if !ahead.is_zero() {
             tokio::time::sleep(ahead).await;
         }
-        let (now, mut lists) = (Instant::now(), 0);
+        let now = Instant::now();
         while pipeline.in_flight() < window
-            && let Some(side) = homes.next()
+            && let Some((side, batch)) = batches.next()
         {
-            for batch in batches(&plan.population, side) {
-                pipeline.submit(submission(Call::Batch(batch), side.region), (side.region, None));
-            }
-            lists += 1;
+            pipeline.submit(submission(Call::Batch(batch), side.region), (side.region, None));
         }
-        progress.inc(lists);
         if progress.is_hidden() && thread.index == 0 && now - last_told > PLAIN_PROGRESS_EVERY {
             eprintln!(
-                "loading: {} of about {} lists",
+                "loading: {} of about {} {}",
                 progress.position(),
-                progress.length().unwrap_or_default()
+                progress.length().unwrap_or_default(),
+                progress.message()
             );
             last_told = now;
         }

@@ -15,6 +15,8 @@ pub const MOST_QUANTITY: i32 = 9;
 const AWAY_ITEMS: u16 = 2;
 /// If there are more households than lists, one list in so many is a busy household's own. The rest are lent.
 const ONE_OWN_LIST_IN: u32 = 10;
+/// A list keeps the ids of no more.
+const MAX_PAST_EDITS: f64 = 1e6;
 
 /// An index into the scenario's regions.
 pub type Region = u8;
@@ -44,6 +46,8 @@ pub enum Purpose {
     Faults,
     Auditors,
     Lending,
+    Borrower,
+    Aging,
 }
 
 pub struct Population {
@@ -57,6 +61,8 @@ pub struct Population {
     spanning: f64,
     away: f64,
     popularity: Zipf<f64>,
+    zipf: f64,
+    past_edits_of_busiest: f64,
     sizes: LogNormal<f64>,
     most_items: u16,
 }
@@ -74,6 +80,11 @@ impl Population {
             spanning: lists.spanning,
             away: scenario.sessions.away,
             popularity: Zipf::new(f64::from(households), lists.zipf).context("lists.zipf")?,
+            zipf: lists.zipf,
+            past_edits_of_busiest: match lists.past_edits {
+                0.0 => 0.0,
+                all => all / (1..=households).map(|rank| f64::from(rank).powf(-lists.zipf)).sum::<f64>(),
+            },
             sizes: LogNormal::new(lists.median_items.ln(), lists.items_sigma).context("lists.items_sigma")?,
             most_items: lists.most_items,
         })
@@ -142,6 +153,17 @@ impl Population {
             let draw = self.hash(Purpose::Quantity, u64::from(side.household) << 32 | u64::from(serial));
             (serial, 1 + (draw % MOST_QUANTITY as u64) as i32)
         })
+    }
+
+    /// How many edits the list has had before the run. One that is lent has had those of some borrower.
+    pub fn past_edits(&self, list: u32) -> u32 {
+        let mut rng = SmallRng::seed_from_u64(self.hash(Purpose::Borrower, list.into()));
+        let mut household = list;
+        if !self.has_own_list(list) {
+            let mut draws = std::iter::repeat_with(|| self.draw_household(&mut rng));
+            household = draws.find(|household| !self.has_own_list(*household)).expect("the draws never end");
+        }
+        (self.past_edits_of_busiest * f64::from(household + 1).powf(-self.zipf)).min(MAX_PAST_EDITS) as u32
     }
 
     pub fn has_own_list(&self, household: u32) -> bool {

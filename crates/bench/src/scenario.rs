@@ -87,6 +87,9 @@ pub struct Lists {
     pub most_items: u16,
     pub zipf: f64,
     pub spanning: f64,
+    /// How many edits all households together have made before the run.
+    #[serde(default)]
+    pub past_edits: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -135,6 +138,9 @@ pub struct Mix {
     pub claims_after_add: f64,
     pub claims_after_claim: f64,
     pub claims_with_rival: f64,
+    /// Of the sessions' claims, those with `for_s`.
+    #[serde(default)]
+    pub timed_claims: f64,
     pub rival_within_ms: u32,
     // Claims gather nothing: their p50 was 98 to 148 ms by region, against 127 to 159. Off in peak.toml, which
     // measures the default `sync`. Turn it on to measure `sync: session`. See journal/one-round-trip.md.
@@ -215,6 +221,7 @@ impl Scenario {
         for count in self.lists.households.iter_mut().chain([&mut self.lists.count]) {
             *count = (f64::from(*count) * scale).round() as u32;
         }
+        self.lists.past_edits *= scale;
         self.sessions.count = (f64::from(self.sessions.count) * scale).ceil() as u32;
         let Rates { edits, reads, claims, releases, checkouts } = &mut self.per_second;
         for rate in [edits, reads, claims, releases, checkouts] {
@@ -328,6 +335,7 @@ impl Scenario {
                 [mix.claims_after_add, mix.claims_after_claim],
             ),
             ("mix.claims_with_rival", [mix.claims_with_rival, 0.0]),
+            ("mix.timed_claims", [mix.timed_claims, 0.0]),
         ] {
             let fits = shares.iter().all(|share| *share >= 0.0) && shares.iter().sum::<f64>() <= 1.0;
             ensure!(fits, "{name} must be between 0 and 1");
@@ -337,6 +345,7 @@ impl Scenario {
             self.per_second.each().iter().all(|rate| *rate >= 0.0) && total > 0.0 && total.is_finite();
         ensure!(rates_fit, "no rate may be negative, and one must be above 0");
         ensure!(lists.median_items >= 1.0 && lists.most_items >= 1, "a list starts with at least one item");
+        ensure!((0.0..1e15).contains(&lists.past_edits), "lists.past_edits must be from 0 to 1e15");
         let has_households = lists.households.is_none_or(|households| households >= lists.count);
         ensure!(has_households, "lists.households must be at least lists.count");
         ensure!(self.sessions.count > 0 && self.sessions.mean_life_s > 0, "it needs sessions that last");

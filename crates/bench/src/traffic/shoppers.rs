@@ -31,6 +31,8 @@ use crate::threads::Thread;
 const REMEMBERED: usize = 1024;
 /// How many sessions are asked for a free item before one makes a claim that must fail.
 const TRIES: usize = 8;
+/// The longest that there is. A ledger knows nothing of claims that end by themselves.
+const TIMED_CLAIM_S: u32 = 604_800;
 
 #[derive(Default)]
 struct Session {
@@ -91,9 +93,11 @@ impl<'a> Shoppers<'a> {
             Op::Claim => {
                 let (item, shopper, sync) =
                     (ledger.item_name(serial), shopper(), self.plan.scenario.mix.sync());
+                let timed = self.plan.scenario.mix.timed_claims;
+                let for_s = (timed > 0.0 && self.rng.random_bool(timed)).then_some(TIMED_CLAIM_S);
                 (
                     Intent::Claim { serial },
-                    Call::Claim(ClaimRequest { list, item, shopper, sync, ..Default::default() }),
+                    Call::Claim(ClaimRequest { list, item, shopper, sync, for_s, ..Default::default() }),
                 )
             }
             Op::Release => {
