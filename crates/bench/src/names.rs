@@ -12,6 +12,15 @@ pub const UNRECORDED_PREFIX: &str = "aside-";
 const SHOPPER_PREFIX: &str = "shopper-";
 const SUFFIX_BYTES: usize = 10;
 
+const DIGIT_VALUES: [u8; 256] = {
+    let (mut values, mut value) = ([u8::MAX; 256], 0);
+    while value < 16 {
+        values[b"0123456789abcdef"[value] as usize] = value as u8;
+        value += 1;
+    }
+    values
+};
+
 #[rustfmt::skip]
 const WORDS: [&str; 32] = [
     "almond-milk", "apple-juice", "aubergines", "baking-soda", "basmati", "black-beans", "blueberries", "brown-sugar",
@@ -55,7 +64,7 @@ pub fn parse_item(household: u32, name: &str) -> Option<(Owner, u32)> {
         [b'-', b'r'] => Owner::Race,
         _ => return None,
     };
-    let serial = u32::from_str_radix(&suffix[2..], 16).ok()?;
+    let serial = parse_digits(&suffix.as_bytes()[2..], 16)?;
     (start == word(household, serial)).then_some((owner, serial))
 }
 
@@ -64,7 +73,20 @@ pub fn shopper(session: u32) -> String {
 }
 
 pub fn parse_shopper(name: &str) -> Option<u32> {
-    name.strip_prefix(SHOPPER_PREFIX)?.parse().ok()
+    parse_digits(name.strip_prefix(SHOPPER_PREFIX).filter(|digits| digits.len() == 10)?.as_bytes(), 10)
+}
+
+/// Unlike `from_str_radix`, it takes no sign and no capital, so that no two names read as one.
+fn parse_digits(digits: &[u8], radix: u8) -> Option<u32> {
+    let mut number = 0;
+    for digit in digits {
+        let value = DIGIT_VALUES[usize::from(*digit)];
+        if value >= radix {
+            return None;
+        }
+        number = number * u64::from(radix) + u64::from(value);
+    }
+    number.try_into().ok()
 }
 
 #[test]

@@ -32,6 +32,27 @@ fn a_minority_takes_edits_and_refuses_claims() {
     );
 }
 
+/// The benchmark's ledger allows for this: `Item::may_miss_checkout`.
+#[test]
+fn a_decrease_dies_with_a_checkout_that_others_have_shown_and_its_replica_lacks() {
+    tell(
+        "
+        ann@west set milk 1     -> ok
+        wait 500
+        drop Any to west
+        wait 5000
+        cat@east checkout 0     -> won, milk 1, unheard west
+        bob@west add milk 5     -> ok
+        wait 500
+        bob@east read           -> milk 5
+        ann@west change milk -1 -> ok
+        heal
+        wait 4000
+        ann@east read           -> milk 5
+    ",
+    );
+}
+
 #[test]
 fn a_late_edit_goes_to_the_next_round() {
     tell(

@@ -19,6 +19,8 @@
 //! is never judged again.
 
 mod ordered;
+#[cfg(test)]
+mod planted;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -101,6 +103,9 @@ pub struct Item {
     /// Its last `set` may have missed such edits, which do not make a token stale.
     has_leftovers: bool,
     was_relearnt: bool,
+    /// It was learnt again from an answer that its own replica may be behind. A decrease there may still take from
+    /// what a checkout has bought, and die with that.
+    may_miss_checkout: bool,
     /// The first position that is known to include all its edits.
     agreed: Option<NonZeroU32>,
     /// The session that made the last edit, if it had seen all that matter.
@@ -204,6 +209,7 @@ impl Item {
             can_hide_edits: false,
             has_leftovers: false,
             was_relearnt: false,
+            may_miss_checkout: false,
             agreed: None,
             writer,
             holder,
@@ -364,7 +370,8 @@ impl Ledger {
         let takes_away = replaces || quantity < item.quantity;
         let may_be_overdrawn = item.was_relearnt || item.has_leftovers;
         let needs_past = takes_away || may_be_overdrawn && self.decreases == Decreases::MayTakeUnseen;
-        let may_lack_past = needs_past && !replica_saw_all && !session_saw_all;
+        let may_die = takes_away && !replaces && item.may_miss_checkout && !token_saw_all;
+        let may_lack_past = needs_past && !replica_saw_all && !session_saw_all || may_die;
         if replaces && may_lack_past {
             item.certainty = Certainty::Unknowable;
         } else if may_lack_past && item.certainty == Certainty::Known {

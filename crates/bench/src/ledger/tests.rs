@@ -247,6 +247,29 @@ fn an_increase_that_missed_an_overdraft_counts_in_full_from_format_6() {
 }
 
 #[test]
+fn a_decrease_may_die_with_a_checkout_until_its_replica_has_shown_that() {
+    let may_end_as = |is_shown_here, refreshed_by, quantity| {
+        let mut story = Story::new(0);
+        let milk = story.add(1);
+        story.edit(BOB, milk, 6, HERE);
+        let claim = story.ledger.send(Intent::RaceClaim, CAT, Past::NONE);
+        assert!(story.decides(claim, api::Outcome::default(), story.list(&[(milk, 5)], &[], 1, 2)));
+        if is_shown_here {
+            assert!(story.reads(CAT, HERE, &[(milk, 5)], 1));
+        }
+        let decrease =
+            story.ledger.send(Intent::Edit { serial: milk, quantity: 4, replaces: false }, ANN, Past::NONE);
+        story.ledger.edited(&decrease, HERE, Manner { repeated: false, refreshed_by });
+        let list = story.list(&[(milk, quantity)], &[], 1, 2);
+        story.ledger.order.lose_count();
+        story.accepts(|ledger, checks| ledger.finally(&list, checks))
+    };
+    assert!(may_end_as(false, None, 4) && may_end_as(false, None, 5));
+    assert!(may_end_as(true, None, 4) && !may_end_as(true, None, 5));
+    assert!(may_end_as(false, Some(HERE), 4) && !may_end_as(false, Some(HERE), 5));
+}
+
+#[test]
 fn a_repeated_set_takes_nothing_that_came_after_it() {
     let mut story = Story::new(0);
     let serial = story.add(2);

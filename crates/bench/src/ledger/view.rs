@@ -67,6 +67,9 @@ impl Ledger {
                 format_args!("position {shown} was shown to a session that had seen {seen}"),
             );
         }
+        if !list.fields.is_empty() || !list.item_fields.is_empty() {
+            self.violated(checks, format_args!("it has a field, which no one put"));
+        }
         // The answer to a checkout of our own says exactly what it took, so wait for that.
         if list.round > self.round && self.checkouts_under_way == 0 {
             self.turn_round(list.round);
@@ -117,9 +120,12 @@ impl Ledger {
                 continue;
             }
             let is_firm = is_agreed || self.is_firm(heard) || item.is_written_by(ticket);
+            let is_at_its_replica = matches!(heard, Heard::Replica(_)) && item.source.is_heard(heard);
+            self.items[at].may_miss_checkout &= !is_at_its_replica;
             if item.certainty == Certainty::ToRelearn {
                 if is_firm {
                     self.relearn(at, quantity as i32);
+                    self.items[at].may_miss_checkout = !is_at_its_replica && self.round > 0;
                     relearnt = true;
                 }
                 continue;
@@ -177,8 +183,11 @@ impl Ledger {
             }
         }
         for api::Claim { item, shopper } in view.claims {
-            let own = names::parse_item(self.side.household, item).filter(|(owner, _)| self.is_own(*owner));
-            match own.map(|(_, serial)| self.find(serial).ok_or(serial)) {
+            let Some((owner, serial)) = names::parse_item(self.side.household, item) else {
+                self.violated(checks, format_args!("{shopper} holds {item}, which no one added"));
+                continue;
+            };
+            match self.is_own(owner).then(|| self.find(serial).ok_or(serial)) {
                 Some(Ok(at)) => checks.shown[at].1 = names::parse_shopper(shopper).unwrap_or(u32::MAX),
                 Some(Err(serial)) if learnt && position >= self.order.position => {
                     let what = format_args!(
