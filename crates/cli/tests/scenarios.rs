@@ -59,6 +59,32 @@ fn the_peak_is_answered_rightly_through_every_interface() {
 }
 
 #[test]
+fn the_slice_sends_each_regions_calls_on_one_connection_and_finds_cold_lists() {
+    let small_cache =
+        ["lists.count = 40_000_000", "lists.households = 320_000_000", "cluster.node.memory_mib = 16"];
+    let report = run("slice", 5, &small_cache);
+    assert_eq!(report["generator"]["connections"], 5);
+    expect(&report["generator"], "calls_per_message", 1.0..);
+    // The probes' new lists alone make about 35.
+    expect(&report, "cold_loads_per_100_ops", 60.0..);
+    expect(&report, "remembered_bytes_at_end", 1.0..);
+}
+
+#[test]
+fn old_lists_are_answered_rightly() {
+    let report = run("aged", 5, &["lists.count = 10_000_000", "lists.past_edits = 2e8"]);
+    assert!(report["history"]["attempts"].as_u64() > Some(10_000), "{}", report["history"]);
+}
+
+#[test]
+fn stranded_sessions_are_rescued() {
+    // Clients still reach west, so its sessions go on editing there, and take their claims to the majority.
+    let faults = r#"faults = [{ at_s = 6, cut = ["west"] }, { at_s = 54, heal = [] }]"#;
+    let report = run("peak", 20, &[faults, "per_second.claims = 160_000"]);
+    expect(&report, "rescued_calls", 5.0..);
+}
+
+#[test]
 fn every_promise_holds_under_random_faults() {
     let brisk = ["auditors.lists = 8", "random_faults.last_s = [0.5, 3]", "random_faults.rest_s = [0.5, 2]"];
     let report = run("faults", 60, &brisk);
