@@ -104,6 +104,10 @@ impl Recorder {
         self.sink.send(Setup { no_replica_excused: true, ..Setup::default() });
     }
 
+    pub fn decreases_take_only_seen(&self) {
+        self.sink.send(Setup { decreases_take_only_seen: true, ..Setup::default() });
+    }
+
     pub fn shards_begin_to_move(&self, regions: impl IntoIterator<Item = String>) {
         self.sink.moving.write().unwrap_or_else(PoisonError::into_inner).extend(regions);
         self.sink.send(Setup { shards_move: true, ..Setup::default() });

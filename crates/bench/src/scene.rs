@@ -45,6 +45,9 @@ impl<'a> Scene<'a> {
         let is_of_format_6 = |status: &Status| status.cluster_format.written >= FORMAT_6;
         let is_all_new = timing.earlier_runs == 0
             && nodes::wait_for(&http, &map.members, Instant::now(), is_of_format_6).is_ok();
+        if let Some(recorder) = plan.recorder.as_ref().filter(|_| is_all_new) {
+            recorder.decreases_take_only_seen();
+        }
         Ok(Self {
             plan,
             cluster,
