@@ -113,6 +113,7 @@ pub struct Moment {
     pub remembered_bytes: u64,
     pub items_per_read: f64,
     pub late_p99_ms: f64,
+    pub generator_cores: f64,
 }
 
 impl Figures {
@@ -226,6 +227,7 @@ fn moment(at: i64, second: &Second, in_reach: u8) -> Moment {
         remembered_bytes: second.remembered_bytes,
         items_per_read: ratio(second.items_read, second.op(Op::Read).answered()),
         late_p99_ms: second.lateness.quantile_ms(0.99),
+        generator_cores: second.generator_cpu_seconds,
     }
 }
 
