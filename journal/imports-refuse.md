@@ -24,6 +24,18 @@ And most imports after a restore now exit with 3, since most folders hold a clai
 | Let the command find such claims, by comparing the two views | It cannot tell a claim that the cluster has missed from one that the cluster has ended. So the node says it, and the route has a new name, since its answer has a new field |
 | Say `NOT IMPORTED` for it too | That promises an object that is left as it is. Here the later edits do come |
 
+**Two rules for decreases.** Format 6 counts by [a flow](decreases-as-a-flow.md), and a folder, the cluster and the result may each have another rule. Plain rows of format 6 merge to the right quantity.
+All else rests on one fact: while every decrease finds all that it asks for in what it saw, both rules give the plain total. If an item has a sum or an older decrease, and that does not hold, its list is in doubt
+(`import/list/rules.rs`), unless the cluster was merely behind and comes to what the folder shows. A sum of format 6 comes only if it has nothing but adds, and no decrease comes that lacks a part of the cluster's sum.
+
+A new search holds imports of formats 4, 5 and 6 to a matching of units, with decreases that overdraw on both sides. It judges seven imports in ten; the rest are in doubt, or the old rule was wrong already.
+
+| Draft | Miscounts |
+|---|---|
+| Check only where a flow meets a sum or the old rule | 58 in 6,000. Nearly all were the old rule's own: an imported decrease took from an add of the cluster that it never saw |
+| Check under the old rule too, by whether its replay gives the plain total | 4 in 2,500. A replay can come out even by taking from the wrong add |
+| Demand that of the flow as well | None |
+
 **Tests.** `a_second_folder_is_in_doubt_if_it_may_repeat_an_id_that_a_node_made`, `a_removal_that_crosses_the_import_of_a_sum_takes_what_it_saw`, `a_sum_does_not_come_beside_an_edit_that_saw_a_part_of_it`,
 `a_siblings_take_does_not_bring_back_what_the_parents_reset_took`, `every_run_names_a_claim_until_the_cluster_has_it_and_all_that_it_won`, `rescues-04` and `retest-33`.
 The search over imports demands that every missed claim is named, and no longer calls the doubt over a sum needless if the cluster has amounts.

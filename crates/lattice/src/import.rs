@@ -113,4 +113,6 @@ pub enum Doubt {
     Carried,
     #[error("a folder that was in doubt may have removed, bought or claimed these edits")]
     Earlier,
+    #[error("a decrease finds less than it asks for, and it is not known how much it is to take")]
+    Decrease,
 }

@@ -5,6 +5,7 @@ mod awaited;
 mod carried;
 mod displaced;
 mod hostile;
+mod import_decreases;
 mod import_search;
 mod imports;
 mod limits;

@@ -182,6 +182,10 @@ impl<'a> Draft<'a> {
         !self.piles.is_empty()
     }
 
+    pub fn has_rows_of(&self, item: &[u8]) -> bool {
+        self.piles.contains_key(item)
+    }
+
     pub fn finish(self) -> Vec<u8> {
         if self.seen.is_empty() { Vec::new() } else { self.encode() }
     }
