@@ -128,6 +128,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [flooded-node-left-calls-unanswered](flooded-node-left-calls-unanswered.md) | A flooded node left calls unanswered: the audit had stopped one of its threads |
 | [limits-tried-again](limits-tried-again.md) | Trying to refute the limits again |
 | [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
+| [removed-item-on-an-old-disk](removed-item-on-an-old-disk.md) | What tells a removed add on an old disk from a new one, when every record of progress is lost |
 | [epochs](epochs.md) | An accepted loss begins an epoch, and ids may be only a minute ahead |
 | [looser-checks](looser-checks.md) | Checks that are looser than on 757f6c95 |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes of format 5 cost |

@@ -40,7 +40,7 @@ fills up, and would then drop new edits.
 `a_removed_item_does_not_come_back_from_a_whole_old_disk_when_a_loss_is_accepted` and
 `a_removed_item_does_not_come_back_from_an_old_disk_though_the_log_forgets_what_was_retired` in `crates/sim/tests/bugs/holes.rs`, and
 `an_edit_that_may_be_retired_is_not_salvaged_from_a_fetched_object_after_a_loss` in `crates/replica/src/disk/salvage.rs`.
-`limit_a_removed_item_comes_back_from_an_old_disk_if_every_base_of_its_row_has_rotted` shows the limit.
+`limit_a_removed_item_comes_back` shows the limit, which format 6 [narrows](removed-item-on-an-old-disk.md).
 
 ## Cost
 
