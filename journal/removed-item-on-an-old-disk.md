@@ -13,7 +13,7 @@ An add reached every replica, was removed and collected, and its origin was reti
 | The list records its retired origins (`lattice/src/items/departed.rs`) | About 150 bytes at most | Taken. It is exact for the latest eight. A list that retired an origin before format 6 has no record |
 | Dispute every such add under the watermark whose origin the record cannot rule out | None in bytes | Not built. An add can lie under the watermark with no fault, as after a long cut. A list without a record, or one origin in three after 200, would then be closed for nothing |
 | Mark every id that a node made | 4 bytes for each such edit, for 30 days | Built. Five tests of a sum's size failed, at 1.2 to 31 KB, and a search met a dispute that was not traced |
-| Mark them once the list has retired an origin | The same, but only in such lists | Built. One of those tests still failed |
+| Mark them once the list has retired an origin | The same, but only in such lists | Built, and not searched. Every list retires origins in the end, so it saves little |
 | Mark them once the list's record is missing or no longer exact | The same, in fewer lists | Taken, in format 6. The libraries make their own ids, so their edits cost no more |
 
 ## What is left
