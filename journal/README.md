@@ -247,6 +247,7 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [An offer waited for a candidate that had lost](bug-offer-waited-for-a-beaten-candidate.md)
 - [After a store was emptied, a remove took another tab's add](bug-numbers-collided-after-an-emptied-store.md)
 - [A list's next retirement hid a lost one](bug-next-retirement-hid-a-lost-one.md)
+- [The token of `stale_token` was itself called too old](bug-fresh-token-blurred-its-own-item.md)
 - [A token from before an accepted loss took later adds, or waited for ever](bug-token-from-a-lost-history.md)
 - [A token of format 4 needed an edit that its session never read](bug-old-token-needed-an-unread-edit.md)
 - [At an old disk, a repeated add shows beside the `set` that had seen it](bug-repeat-at-an-old-disk-escapes-a-set.md)

@@ -117,3 +117,18 @@ impl ItemFilter {
         self.0 & Self::of(Name::hash_of_item(item)).0 != 0
     }
 }
+
+#[test]
+fn a_fresh_token_has_seen_of_its_item_what_it_blurred_to_make_room() {
+    use crate::{Dot, Frontier, Origin};
+    let dot = |number| Dot { origin: Origin(1), number };
+    let through = |number| Frontier { turn: 0, seen: Seen::from_iter([dot(number)]) };
+    let mut token = super::Token::default();
+    token.extend();
+    for item in 0..MAX_SEEN_WHOLE {
+        token.show_items(&[ItemKey::of(&item.to_le_bytes())], &through(9), 0, &[]);
+    }
+    token.refresh(&[ItemKey::of(b"milk")], &through(5), 0, &[]);
+    assert!(token.own().unwrap().blurred.has(dot(9)));
+    assert!(token.has_seen_of(b"milk", dot(9)), "its repeat would get token_too_old");
+}
