@@ -2,6 +2,9 @@
 //!
 //! - An edit that takes is bound to what its token saw and what `after` names. Only one that can have no other copy is
 //!   bound to all that the replica has.
+//!
+//! The rest matters only to a [replay](super::replay), which any item may turn out to need.
+//!
 //! - An increase is placed above all that the replica or the token knows. A decrease is placed with the newest that it saw,
 //!   so it never takes from an add that came after it.
 //! - Either [holds down](super::replay::order) each edit that it names, unless that has a copy here within its token's clock.

@@ -59,8 +59,18 @@ fn read_as_everything(bytes: &[u8]) {
 
 #[test]
 fn objects_withstand_damage() {
-    for seed in 0..std::env::var("HISTORIES").map_or(1500, |it| it.parse().unwrap()) {
-        let ((mut world, steps), r) = (history(seed), &mut SmallRng::seed_from_u64(seed));
+    damage_histories(1500, |world| world);
+}
+
+#[test]
+fn so_do_those_of_format_6() {
+    damage_histories(750, World::in_format_6);
+}
+
+fn damage_histories(histories: u64, in_format: fn(World) -> World) {
+    for seed in 0..std::env::var("HISTORIES").map_or(histories, |it| it.parse().unwrap()) {
+        let ((world, steps), r) = (history(seed), &mut SmallRng::seed_from_u64(seed));
+        let mut world = in_format(world);
         for step in steps {
             world.step(&step).unwrap();
             let [replica, other] = [(); 2].map(|()| world.replicas.choose(r).unwrap());

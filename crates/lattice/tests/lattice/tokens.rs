@@ -446,8 +446,9 @@ fn limit_a_decrease_of_format_5_can_miss_what_it_saw_or_take_a_later_add() {
 
 #[test]
 fn the_repeat_of_a_decrease_that_had_no_id_is_never_shown_to_take_its_sessions_later_add() {
-    for between in [0, 9, 30, 2000] {
-        let [mut west, mut east] = [1, 2].map(Replica::list);
+    for (between, list_at) in [0, 9, 30, 2000].into_iter().flat_map(|it| FORMATS.map(|list_at| (it, list_at)))
+    {
+        let [mut west, mut east] = [1, 2].map(list_at);
         west.apply(&east.plain(add("milk", 1)));
         let read = east.read(Token::default()).unwrap();
         let again = EditRequest {
@@ -461,9 +462,29 @@ fn the_repeat_of_a_decrease_that_had_no_id_is_never_shown_to_take_its_sessions_l
         ann.edit(&mut west, add("milk", 2)).unwrap();
         west.submit(&again, &read).unwrap();
         let is_in_doubt = west.object.is_in_doubt(&Default::default(), None);
-        assert_eq!((!is_in_doubt).then(|| west.shown().quantity("milk")), (between < 30).then_some(2));
+        let is_known = between < 30 || west.is_of_format_6;
+        assert_eq!((!is_in_doubt).then(|| west.shown().quantity("milk")), is_known.then_some(2));
         west.merge(&east);
         assert_eq!(west.shown().quantity("milk"), 2);
+    }
+}
+
+#[test]
+fn a_decrease_that_falls_short_beside_a_copy_of_an_add_that_it_may_have_seen_puts_its_item_in_doubt() {
+    for (by, is_in_doubt) in [(-1, false), (-3, true)] {
+        let [mut west, mut east] = [1, 2].map(Replica::list_of_format_6);
+        west.apply(&east.plain(add("milk", 1)));
+        let request = sealed(1, &[add("milk", 5)]);
+        for list in [&mut west, &mut east] {
+            list.submit(&request, &Token::default()).unwrap();
+        }
+        (0..100).for_each(|_| _ = east.plain(add("milk", 1)));
+        let token = east.read(Token::default()).unwrap();
+        west.submit(&sealed(2, &[Edit::Change { item: "milk", by }]), &token).unwrap();
+        assert_eq!(west.object.is_in_doubt(&Default::default(), None), is_in_doubt, "by {by}");
+        west.merge(&east);
+        assert!(!west.object.is_in_doubt(&Default::default(), None));
+        assert_eq!(west.shown().quantity("milk"), 106 + by);
     }
 }
 

@@ -10,6 +10,9 @@ use crate::items::count::Effect;
 /// A chain, such as an origin, a number in it, and a part.
 pub type Key = (u64, u64, u8);
 
+/// By key and index. Damage can give two rows one key.
+type Lots = BTreeSet<(Key, u32)>;
+
 /// Ranges of keys, each within one chain and with both its ends.
 pub type Sight = Vec<(Key, Key)>;
 
@@ -36,9 +39,9 @@ pub struct Flow {
     lots: Vec<Lot>,
     takers: Vec<Taker>,
     /// The lots with something left.
-    spare: BTreeMap<Key, u32>,
+    spare: Lots,
     /// The other lots, but for the exhausted ones. A search looks at those only once.
-    used: BTreeMap<Key, u32>,
+    used: Lots,
     exhausted_lots: Vec<u32>,
     exhausted_takers: Vec<u32>,
     /// How far the exhausted takers have seen into each chain.
@@ -47,16 +50,16 @@ pub struct Flow {
     searches: u32,
 }
 
-fn newest(lots: &BTreeMap<Key, u32>, sight: &Sight) -> Option<u32> {
-    let last = |&(first, last): &(Key, Key)| lots.range(first..=last).next_back();
-    sight.iter().filter_map(last).map(|it| *it.1).max()
+fn newest(lots: &Lots, sight: &Sight) -> Option<u32> {
+    let last = |&(first, last): &(Key, Key)| lots.range((first, 0)..=(last, u32::MAX)).next_back();
+    sight.iter().filter_map(last).map(|it| it.1).max()
 }
 
 impl Flow {
     pub fn add_lot(&mut self, key: Key, amount: i64) -> usize {
         let at = self.lots.len() as u32;
         self.lots.push(Lot { key, left: amount, users: Vec::new() });
-        if amount > 0 { &mut self.spare } else { &mut self.used }.insert(key, at);
+        if amount > 0 { &mut self.spare } else { &mut self.used }.insert((key, at));
         self.is_stale |= self.exhausted_sight.get(&key.0).is_some_and(|last| key.1 <= *last);
         at as usize
     }
@@ -96,7 +99,7 @@ impl Flow {
         }
         self.exhausted_sight.clear();
         for lot in std::mem::take(&mut self.exhausted_lots) {
-            self.used.insert(self.lots[lot as usize].key, lot);
+            self.used.insert((self.lots[lot as usize].key, lot));
         }
         let takers = std::mem::take(&mut self.exhausted_takers);
         takers.iter().for_each(|it| self.takers[*it as usize].is_exhausted = false);
@@ -121,7 +124,7 @@ impl Flow {
         let (mut queue, mut met, mut lots) = (VecDeque::from([root]), vec![root], Vec::new());
         while let Some(taker) = queue.pop_front() {
             let Some(lot) = newest(&self.used, &self.takers[taker as usize].sight) else { continue };
-            self.used.remove(&self.lots[lot as usize].key);
+            self.used.remove(&(self.lots[lot as usize].key, lot));
             lots.push(lot);
             for &(user, _) in &self.lots[lot as usize].users {
                 let it = &mut self.takers[user as usize];
@@ -166,8 +169,8 @@ impl Flow {
         let lot = &mut self.lots[spare as usize];
         lot.left -= amount;
         if lot.left == 0 {
-            self.spare.remove(&lot.key);
-            self.used.insert(lot.key, spare);
+            self.spare.remove(&(lot.key, spare));
+            self.used.insert((lot.key, spare));
         }
         self.takers[root as usize].short -= amount;
     }

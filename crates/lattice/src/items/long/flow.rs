@@ -58,11 +58,25 @@ fn key_of(entry: &Standing) -> Key {
     (entry.dot, entry.part)
 }
 
+/// A network finds an edit's adds by its dots. That fails if a dot has rows of several edits, or an add that can be named
+/// has a part that no batch has. No node makes such rows, but they are not refused.
+pub(super) fn is_odd(row: &Row, before: Option<&Row>) -> bool {
+    let is_of_a_batch = |row: &Row| usize::from(row.part) < MAX_BATCH;
+    let follows = |before: &Row| (before.id, before.batch) == (row.id, row.batch) && before.part < row.part;
+    match is_of_a_batch(row) {
+        true if before.is_some_and(|it| it.dot == row.dot && !follows(it)) => true,
+        true => row.id == EditId::SUM,
+        false => row.kind == Kind::Add && row.amount > 0 && row.id != EditId::NONE,
+    }
+}
+
 impl Tally {
     /// `touched` has the rows whose fates were set since the last call, if there was a flow.
     pub(super) fn follow_with_flow(&mut self, source: Source, mut touched: Touched) {
         let known = self.flow.take().filter(|_| touched.len() <= self.standing.len());
-        if self.rule() != Some(Rule::Flow) {
+        let is_by_flow = self.rule() == Some(Rule::Flow);
+        self.odd_effect = (is_by_flow && self.has_odd_row).then(|| self.flow_anew(source));
+        if !is_by_flow || self.has_odd_row {
             return;
         }
         let mut flow = known.unwrap_or_else(|| {
@@ -130,7 +144,7 @@ impl Tally {
                 .flat_map(|row| self.rows_with(source, row.id).filter(move |it| it.is_copy_of(&row)));
             firsts = copies.filter_map(|it| self.entry_of(&it)).filter(|it| !it.is_later_copy).collect();
         }
-        key_of(firsts.first().expect("copies stand and go together"))
+        key_of(firsts.first().unwrap_or(&later))
     }
 }
 

@@ -6,6 +6,8 @@
 //! - [`order`] keeps each edit before those that have seen it, and [`mend`] repairs the batches that lack that order;
 //! - [`carry`] keeps a decrease through a checkout that lacks its increase, and [`loans`] gives it the sight of those that displaced it;
 //! - [`sum`] replaces the start of a replay, [`spared`] has what that leaves out, and [`sealed`] the edits that meet one.
+//!
+//! A [long](super::long) item's tally has its own `order` and `loans`, which go with these.
 
 pub(super) mod carry;
 pub(super) mod loans;
