@@ -79,9 +79,10 @@ took 7 s if counted after each add, against 4 ms if counted once. Second copies 
 That is one run each, as above, and the last column is what the edit was charged. The tally still keeps the replay's places beside the flow,
 so that an old decrease can come at any time. That is about half of the cost, and can go with the old rule.
 
-**Three mistakes.** When a set went, only its own layer was made anew. But whoever saw only that set then loses sight of the layers below it.
+**Four mistakes.** When a set went, only its own layer was made anew. But whoever saw only that set then loses sight of the layers below it.
 The comparison with a count from nothing found that within 100 histories. And rows that only moved to another place were handed to the flow, so a ring of holds had it counted anew.
-Last, a waiting decrease was handed the later add of its own batch, if an erase had left only the decrease of the first copy. `anything.rs` found that.
+A waiting decrease was handed the later add of its own batch, if an erase had left only the decrease of the first copy. `anything.rs` found that.
+And a name was watched only until its first row had come, though a reused id has two adds. The test of damaged bytes found that.
 
 **Still dear.** A set, a shadow or a retired origin's add ends all exhaustion, and the group is searched again. So does a removal that frees an exhausted lot. The list is charged for that work.
 

@@ -1,8 +1,8 @@
 //! Which rule counts an item's decreases, and that a long item's running count is that of its rows.
 
 use rand::prelude::*;
-use trellis_lattice::Token;
 use trellis_lattice::list::{Edit, Operation};
+use trellis_lattice::{EditRequest, Token};
 
 use crate::replica::{Entry, FORMATS, NewList, Replica, Sent, sealed};
 
@@ -152,6 +152,20 @@ fn a_decrease_that_is_repeated_under_a_newer_token_takes_its_amount_once_from_wh
         west.merge(&east);
         east.merge(&west);
         assert_milk(&mut [west, east], due);
+    }
+}
+
+#[test]
+fn a_decrease_that_names_an_id_takes_from_both_adds_that_were_made_under_it() {
+    for padding in [0, 40] {
+        let [mut west, mut east] = [1, 2].map(Replica::list_of_format_6);
+        (0..padding).for_each(|_| _ = west.plain(Edit::Remove { item: "milk" }));
+        let (first, token) = (sealed(1, &[change(1)]), Token::default());
+        west.submit(&first, &token).unwrap();
+        west.submit(&EditRequest { after: Vec::from_iter(first.id), ..sealed(2, &[change(-3)]) }, &token)
+            .unwrap();
+        west.apply(&east.submit(&sealed(1, &[change(5)]), &token).unwrap().1.unwrap());
+        assert_milk(&mut [west], 3);
     }
 }
 

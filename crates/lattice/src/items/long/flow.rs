@@ -162,16 +162,17 @@ impl Flow {
         if self.network.has_lot(key) {
             return;
         }
-        let row = self.network.is_watching().then(|| source.row(add.dot, add.part)).flatten();
+        let row = self.network.has_exhausted().then(|| source.row(add.dot, add.part)).flatten();
         self.network.add_lot(changes, (key, row.map_or(EditId::NONE, |it| it.id)), add.amount, add.place);
         if add.is_later_copy {
             self.network.add_taker_of_lot(key, source.cx.work);
         }
-        // A watch does not tell who sees these: they are seen under other origins' dots, or hidden from their own batch.
+        // A watch does not tell who sees these: by another origin's dots, by a name that was known, or not within their batch.
         let is_beside_a_decrease = || source.rows_at(add.dot).any(|it| it.kind == Kind::Decrease);
+        let has_known_id = row.is_some_and(|it| tally.dots_of(it.id).nth(1).is_some());
         if add.dot.origin.is_shadow()
             || source.cx.retired.has(add.dot)
-            || row.is_some_and(|it| tally.dots_of(it.id).nth(1).is_some()) && is_beside_a_decrease()
+            || has_known_id && (!add.is_later_copy || is_beside_a_decrease())
         {
             changes.widen_all();
         }

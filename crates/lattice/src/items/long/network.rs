@@ -164,8 +164,8 @@ impl Network {
     }
 
     /// Otherwise the id of a new lot does not matter.
-    pub fn is_watching(&self) -> bool {
-        self.exhausted.watches.len() > 0
+    pub fn has_exhausted(&self) -> bool {
+        self.exhausted.takers.len() > 0
     }
 
     pub fn has_lot(&self, key: Key) -> bool {
@@ -181,7 +181,7 @@ impl Network {
             self.spare.insert(Lot { key, left: amount, place });
             self.left += i128::from(amount);
             self.last_lots.add(key.0);
-            changes.new_lots.extend(self.is_watching().then_some((key, id)));
+            changes.new_lots.extend(self.has_exhausted().then_some((key, id)));
         }
     }
 
