@@ -196,6 +196,7 @@ Each says what is left, and whether a fix for that has been tried.
 - [A sudden cap passed for a cut](bug-sudden-cap-passed-for-a-cut.md)
 - [Collection filled narrow links, and starved other lists' claims](bug-collection-filled-narrow-links.md)
 - [The last release's libraries jammed on format 5's tokens](bug-older-libraries-jammed-on-longer-tokens.md)
+- [A rescue that ended after `forget` left an empty token](bug-rescue-after-forget-left-an-empty-token.md)
 - [An outbox dropped items that were added offline](bug-outbox-dropped-offline-items.md)
 - [A view lacked its session's add under a queued decrease](bug-view-lacked-its-sessions-add.md)
 

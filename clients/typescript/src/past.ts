@@ -175,7 +175,7 @@ export class Past {
 
   /** For a session that is still stranded. With the new copies it would need both sides of the cut, and could read on neither. */
   undoRescue(sent: number): void {
-    if (this.#unrescued && sent > this.#unrescued.at) this.resent(this.#mark, this.#unrescued.tokens.join(","));
+    if (this.#unrescued?.tokens.length && sent > this.#unrescued.at) this.resent(this.#mark, this.#unrescued.tokens.join(","));
   }
 
   /** Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far. */

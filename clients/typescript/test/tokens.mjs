@@ -13,3 +13,13 @@ test("long tokens are joined before a proxy would refuse them", async () => {
     assert.ok(token.length < 7000, `${count} answers leave ${token.length} characters`);
   }
 });
+
+test("a rescue that ends after `forget` leaves no empty token, which a node would call invalid", async () => {
+  const past = new Past("old");
+  const { sent } = await past.toSend(async () => "joined");
+  past.lose();
+  past.rescued(sent, "copy");
+  past.undoRescue((await past.toSend(async () => "joined")).sent);
+  await past.answered(NOTHING_SENT, "later", false);
+  assert.ok(past.token.split(",").every(Boolean), past.token);
+});

@@ -1,0 +1,13 @@
+# A rescue that ended after `forget` left an empty token
+
+Status: fixed. `clients/conformance/faults.py` found it, in one run of seven that kept their histories.
+
+**How it showed.** In a cut, a TypeScript session got `invalid` for a claim and for adds, until its watch gave it a new list.
+
+**Cause.** The caller had called `forget` while a claim's rescue was under way. The rescue failed, and the session went back to the tokens that it had had: none.
+TypeScript split that empty text into one empty token. Beside the next answer's, no node could read it. Python and Rust skip it.
+The first guess was a token of format 6 that a node wrote and could not read, since the format was new.
+
+**Fix.** With no tokens to go back to, the session keeps those that it has.
+
+**Test.** `clients/typescript/test/tokens.mjs`. The history does not record tokens, so the cause was found by reading, and the test shows that it is one.
