@@ -56,6 +56,9 @@ Nothing in the replay's sum guards against the same, and format 5 cannot change.
 An edit *follows* another if its replica had that one. Later edits of the same origin do. So does a decrease that saw it and did not await it,
 with its origin's later edits. Collections used to drop what a decrease awaits once that had come. They now keep it, since it says what the replica lacked.
 
+That is not enough where sessions never read, since their decreases see only their own origin. Five regions would each keep 256 rows, and the scenario `tombstones` allows 16 KiB.
+So one add in 16 of a long item also stores its replica's version vector. With that, 3,000 such changes take 19 KB, their ids included.
+
 Two bounds remain, both for size. If over 2,048 edits would stay, fewer followers are enough, and the adds that hold back so many decreases are sealed.
 And a retirement drops an origin without rows from a seal, which would let a token pass that lacks its edits. So a sum keeps a row for each of 64 retired origins,
 and the seal asks for the retirement of any older ones.
@@ -82,3 +85,6 @@ The searches of format 5 have no checkout that carries at all. `anything.rs`, `s
 
 Across an upgrade there are two more allowances. Once an item with older edits may have been summed or carried, it may show either rule's exact value, and its twins collect too.
 And a replica that has yet to hear of format 6 may put an item back under the replay with a decrease, so its caller need not read just that much less.
+
+Two histories of `a_sessions_edits_keep_their_order` were met in which an empty disk's edit meets a sum of format 5, and the item is miscounted with no doubt. They need no upgrade, and that rule cannot change.
+One is seed 26394 across an upgrade, shrunk.

@@ -261,6 +261,26 @@ fn a_decrease_that_waits_keeps_no_other_edits_from_being_summed() {
     }
 }
 
+#[test]
+fn an_item_that_unread_sessions_change_in_five_regions_stores_under_16_kib_beside_its_ids() {
+    let (mut replicas, mut tokens) =
+        ([1, 2, 3, 4, 5].map(Replica::list_of_format_6), vec![Token::default(); 20]);
+    for round in 0..150 {
+        let mut sent = Vec::new();
+        for (nth, token) in tokens.iter_mut().enumerate() {
+            let request = change(1 + 20 * round + nth as u64, [1, -1][round as usize % 2]);
+            sent.extend(send(&mut replicas[nth % 5], &request, token));
+        }
+        replicas.iter_mut().for_each(|it| sent.iter().for_each(|sent| it.apply(sent)));
+    }
+    collect_thrice(&mut replicas[0]);
+    assert!(
+        replicas[0].bytes().len() < 3 * 3000 + (16 << 10),
+        "{} bytes with its ids",
+        replicas[0].bytes().len()
+    );
+}
+
 /// Ann adds at east behind a cut, and then makes so many changes at west, where Bob reads. Gives his token.
 fn changed_by_a_session_that_is_ahead(count: u64) -> (Replica, Token) {
     let ([mut west, mut east], mut anns) = ([1, 2].map(Replica::list_of_format_6), Token::default());

@@ -2,19 +2,47 @@
 //!
 //! A token that lacks a sealed edit can no longer take from the item. So an edit is sealed only once it has enough
 //! *followers*: edits that were made at a replica which had it. A token that lacks it lacks all of those too.
+//!
+//! A decrease's binding tells some of what its replica had. Sessions that do not read tell little, so some adds of a long item say it too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::items::Items;
+use crate::items::bind::Terms;
+use crate::items::binding::{NewBinding, Order};
+use crate::items::collect::is_old;
 use crate::items::count::{Context, Fate};
 use crate::items::pile::Pile;
-use crate::items::row::{Age, Kind, Row};
+use crate::items::row::{Kind, Row};
 use crate::items::sum::is_made;
-use crate::{Dot, EditId, Origin, Point, Seen, Span};
+use crate::{Cut, Dot, EditId, Origin, Point, Seen, Span};
 
 /// Beyond so many times the edits that a cut leaves unsummed, the size of the item counts for more than old tokens do.
 const MAX_SPARED_SHARES: usize = 8;
 /// A seal stands for any older retired origins by the number of their retirement.
 const MAX_ELDERS: usize = 64;
+
+/// Of a long item's edits, one in so many says what its replica had, if it is an add.
+const WITNESS_SHARE: u64 = 16;
+
+impl Items {
+    /// One of these new rows, if any, and a binding for it that has all that this replica has. An add takes nothing by that.
+    #[inline]
+    pub(in crate::items) fn witness(
+        &self,
+        terms: &Terms,
+        item: &[u8],
+        rows: &[Row],
+    ) -> Option<(usize, NewBinding)> {
+        let is_due = self.piles.has_long()
+            && terms.submission.is_of_format_6
+            && terms.id.0 % WITNESS_SHARE < rows.len() as u64
+            && self.piles.get(self.context(), item).long.is_some();
+        let at = rows.iter().position(|row| is_due && row.kind == Kind::Add && row.binding.is_empty())?;
+        let had = self.seen.merged.iter().filter(Dot::is_edit);
+        Some((at, NewBinding::new(had, [].into_iter(), [].into_iter(), Order::default())))
+    }
+}
 
 /// Whether the rows take from the item, though they have not seen all that is sealed.
 pub(in crate::items) fn is_cut_by(pile: Pile, rows: &[Row]) -> bool {
@@ -32,7 +60,7 @@ pub(super) fn widen(
     pile: Pile,
     rows: &[(Row, Fate)],
     sealed: &Seen,
-    passed: &Seen,
+    (cut, passed): (&Cut, &Seen),
     unsummed: usize,
 ) -> Option<(Dot, Seen)> {
     let is_edit =
@@ -43,7 +71,7 @@ pub(super) fn widen(
     }
     edits.sort_by_key(|row| (row.dot, row.part));
     let (held_back, open): (Vec<&Row>, Vec<&Row>) = edits.iter().partition(|row| sealed.has(row.dot));
-    let passed = without_own_removals(pile.cx, rows, &edits, passed);
+    let passed = without_own_removals(pile.cx, rows, &edits, (cut, passed));
     let open = Vec::from_iter(open.into_iter().map(|row| row.dot).filter(|dot| passed.has(*dot)));
     let (followers, max_spared) = (Followers::of(pile.cx, &edits, unsummed), MAX_SPARED_SHARES * unsummed);
     let mut enough = unsummed;
@@ -67,16 +95,23 @@ pub(super) fn widen(
 }
 
 /// Stops before each edit whose own removal covers its dot, as a repeat under a newer token does, or may yet be resent so.
-/// That spares the edit by its id, and would take a sum's row at the same dot. A collection ends this once the removal is old.
-fn without_own_removals(cx: Context, rows: &[(Row, Fate)], edits: &[&Row], passed: &Seen) -> Seen {
+/// That spares the edit by its id, and would take a sum's row at the same dot. An old removal is not resent, and
+/// loses its binding once it waits for nothing.
+fn without_own_removals(
+    cx: Context,
+    rows: &[(Row, Fate)],
+    edits: &[&Row],
+    (cut, passed): (&Cut, &Seen),
+) -> Seen {
     let mut removals = BTreeMap::<EditId, Vec<&Row>>::new();
     for (row, _) in rows.iter().filter(|it| matches!(it.0.kind, Kind::Set | Kind::Remove)) {
         removals.entry(row.id).or_default().extend((!row.binding.is_empty()).then_some(row));
     }
     let is_at_risk = |edit: &&&Row| {
         let may_cover = |by: &&Row| {
-            cx.covers(by.binding, &Row { id: EditId::NONE, ..***edit })
-                || by.age != Age::Old && by.binding.waits_beyond(passed)
+            let covers = cx.covers(by.binding, &Row { id: EditId::NONE, ..***edit });
+            let waits = by.binding.waits_beyond(passed);
+            if is_old(by, passed, cut) { covers && waits } else { covers || waits }
         };
         removals.get(&edit.id).is_some_and(|it| it.iter().any(may_cover))
     };

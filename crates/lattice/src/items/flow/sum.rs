@@ -54,7 +54,7 @@ pub(in crate::items) fn step(
         },
         _ => {}
     }
-    let wider = seal::widen(pile, rows, &sealed, passed, unsummed as usize);
+    let wider = seal::widen(pile, rows, &sealed, (cut, passed), unsummed as usize);
     summed.rows.extend(wider.map(|(dot, sealed)| seal(dot, &sealed)));
     summed
 }
