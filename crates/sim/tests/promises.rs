@@ -39,9 +39,12 @@ fn a_decrease_dies_with_a_checkout_that_others_have_shown_and_its_replica_lacks(
         "
         ann@west set milk 1     -> ok
         wait 500
-        drop Any to west
-        wait 5000
+        cut west
+        wait 3000
         cat@east checkout 0     -> won, milk 1, unheard west
+        drop Any to west
+        reconnect
+        wait 2000
         bob@west add milk 5     -> ok
         wait 500
         bob@east read           -> milk 5
