@@ -476,8 +476,9 @@ impl Replica {
     ///
     /// That is not so where only `accept-loss` can end the wait, since the report is what asks for it.
     fn may_peers_yet_apply_their_logs(&self, cx: &Context) -> bool {
-        self.tenancy.seat.is_some()
-            && self.standing.rejoined.len() < self.majority()
+        // A node that has left its seat knows only by their progress who counts.
+        let counting = self.standing.rejoined.len().max(self.filled_peers(cx, |it| it.rejoined));
+        counting < self.majority()
             && self.filled_peers(cx, |it| it.forgot_through == 0) > 0
             && !(self.damage.is_accepted || self.awaits_acceptance(cx) || self.knows_of_fragments())
     }
@@ -942,4 +943,15 @@ fn damage_is_a_setback_even_once_it_is_repaired() {
     assert_eq!((rig.replica().damage.exists(), rig.replica().setbacks), (false, 1));
     rig.visit().doubt(true);
     assert_eq!(rig.replica().setbacks, 2, "a peer's copy may replace the object");
+}
+
+/// Seed 171002965: a last tenant with rot called a list lost that four seats had.
+#[test]
+fn a_node_that_has_left_its_seat_reports_no_loss_either_until_enough_seats_count() {
+    use crate::rig::{ME, NEIGHBOUR, Rig, passed};
+    let mut rig = Rig::new(passed(ME, NEIGHBOUR, 7));
+    for counting in [0, 2, 3] {
+        (1..5).for_each(|node| rig.hear(NodeId(node), |it| it.rejoined = node <= counting));
+        assert_eq!(rig.shard.replica.may_peers_yet_apply_their_logs(&rig.cx), counting < 3);
+    }
 }
