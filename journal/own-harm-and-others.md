@@ -53,6 +53,23 @@ Three seeds were only slow, and are not fixed:
 - **150002006, 150015997** settled 0.4 and 4.7 s late. After `accept-loss` each replica rejoins in its own time with a term from the clock, and each new term restarts the election.
 - **150032201** decided a claim after 14 s of 10. Backlogs crossed a relay in pages of 600 bytes, at the simulator's tiny limits. It is only partly traced.
 
+## The sweep after these fixes
+
+SWEEP None was a fork, a loss or a wrong answer. They reproduce on the commit in the first column, or on one close to it.
+
+| Seed | What showed | Cause, as far as it is traced |
+|---|---|---|
+| 170000265, 170001361 (`c08b8630`) | A sound node refused a word | **Fixed.** A checkpoint forgot that rot had taken the base once the objects were back, though the log was not |
+| 171002965 (`110236e5`) | A shard waited for words, and its last tenant called a list lost | **The report is fixed:** it was held back only at a seat. The wait is not: the heir needs a snapshot that only the rotted last tenant could give |
+| 171002564 (`c08b8630`) | A shard waited for words, with no disk harmed | The rest of 160000717, above. It fails on `3192f28e` too |
+| 171003006 (`110236e5`) | An item stayed disputed after several disks were swapped | The documented refusal, which the simulator's operator never ends. It fails on `3192f28e` too |
+| 170001241 (`c08b8630`) | Claims took over 10 s | Backlogs crossed a relay in pages of 600 bytes, as in 150032201 |
+| 170000346 (`31d654fa`), 171003204 (`110236e5`) | Claims took over 10 s, in a majority that was connected through one region | Not traced. In the first, the other links flapped and lost 60% |
+| 172000218 (`c08b8630`) | `not_all_heard` in a healthy cluster | An erased list was fetched whole from four peers, in pages of 600 bytes and from one at a time. It fails on `3192f28e` too |
+
+The story of a leader whose lanes crawl began to fail with `behind`, because the list was in doubt while the choked region had its edits. In one telling each, formats 5 and 6 gave 31 and 29 such refusals,
+so the story had passed by luck. Its claim is now `brief`, as the seeds' own probe is.
+
 ## Tests
 
 `crates/sim/tests/bugs/others_harm.rs` has the stories, and `disks.rs` those of the start. Each names the planted mistake that it catches.

@@ -39,7 +39,9 @@ are now gone, so it is counted (`entries_differed`) and logged, in any format. T
 The later shadow's number covered that, and it was never saved. A replica now asks again after it has learnt of any restart.
 
 **Still open:** if that disk returns after the shadows are made, its edit stays lost. The loss is reported, as that of a predecessor. A vector cannot have a gap, origins have no
-spare bit for a second run of shadows, and under a fresh dot the edit would escape the removals that saw it.
+spare bit for a second run of shadows, and under a fresh dot the edit would escape the removals that saw it and do not name it.
+The next thing to try is to issue it as a repeat under its id, as a client could. The record of losses proves that a shadow's direct predecessor was never saved. It says nothing of the ones before that,
+and a repeat of an id-less edit that was saved, removed and collected would come back. So the record would need the numbers that each run of shadows has skipped.
 
 ## The edit that passed for retired
 

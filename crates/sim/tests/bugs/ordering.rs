@@ -109,6 +109,7 @@ fn the_search_for_a_way_round_goes_on_after_its_claim_has_ended() {
     );
 }
 
+/// The claim is brief, since another item may be in doubt while west's edits are out of reach, and the list is then not shown.
 #[test]
 fn a_leader_whose_lanes_crawl_while_its_heartbeats_pass_is_replaced() {
     tell(
@@ -116,7 +117,7 @@ fn a_leader_whose_lanes_crawl_while_its_heartbeats_pass_is_replaced() {
         with 20 sessions
         choke 500 west
         wait 20000
-        bob@east claim caviar session  -> absent
+        bob@east claim caviar session brief  -> absent, without the list
     ",
     );
 }
