@@ -55,7 +55,7 @@ Three seeds were only slow, and are not fixed:
 
 ## The sweep after these fixes
 
-SWEEP None was a fork, a loss or a wrong answer. They reproduce on the commit in the first column, or on one close to it.
+Of 19,200 fresh seeds, on five commits from `31d654fa` on, 13 failed. None was a fork or a loss, and none showed a wrong list or outcome. They reproduce on the commit in the first column, or on one close to it.
 
 | Seed | What showed | Cause, as far as it is traced |
 |---|---|---|
@@ -66,6 +66,10 @@ SWEEP None was a fork, a loss or a wrong answer. They reproduce on the commit in
 | 170001241 (`c08b8630`) | Claims took over 10 s | Backlogs crossed a relay in pages of 600 bytes, as in 150032201 |
 | 170000346 (`31d654fa`), 171003204 (`110236e5`) | Claims took over 10 s, in a majority that was connected through one region | Not traced. In the first, the other links flapped and lost 60% |
 | 172000218 (`c08b8630`) | `not_all_heard` in a healthy cluster | An erased list was fetched whole from four peers, in pages of 600 bytes and from one at a time. It fails on `3192f28e` too |
+| 172005196 (`110236e5`) | `session_lost`, though a replica had the edit | Its only disk was put back while the request waited, and a third replica got the edit after it had answered. The check allows that only for the returned node itself |
+| 171006244 (`110236e5`) | An accepted loss did not end | After a total loss, two refilling replicas never answered the leader's repair. Not traced further |
+| 171006044 (`110236e5`) | A list got an entry every 2 s for ever | After an upgrade from format 5 and lost edits. Not traced further |
+| 171006654 (`1a2e0989`) | A needless `stale_token` | Not traced |
 
 The story of a leader whose lanes crawl began to fail with `behind`, because the list was in doubt while the choked region had its edits. In one telling each, formats 5 and 6 gave 31 and 29 such refusals,
 so the story had passed by luck. Its claim is now `brief`, as the seeds' own probe is.
