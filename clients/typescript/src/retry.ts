@@ -49,6 +49,7 @@ const LAST_ATTEMPT_MS = 1000;
 /** A poll may outlive several credentials. One that is refused sooner than this was never good. */
 const RENEWAL_MS = 1000;
 export const FIRST_PAUSE_MS = 50;
+const TOO_LATE_TO_REFRESH = "the deadline came before the edit could go again with a fresh token; try again";
 export const LONGEST_PAUSE_MS = 1000;
 
 /** `not_found` means "not so far", so it is no more a refusal than `unknown` is. */
@@ -263,7 +264,7 @@ export class Attempts {
     this.#hasStayed = false;
     const untried = this.cluster.nodes.filter((node) => !this.#tried.has(node) && !node.health.isSilent);
     const doubtsClock = this.#doubtsClock(code);
-    if (performance.now() >= call.until) throw failure;
+    if (performance.now() >= call.until) throw code === "stale_token" && this.#followAdvice(failure) ? new Failed("no_replica", TOO_LATE_TO_REFRESH) : failure;
     if (this.#followAdvice(failure)) return;
     if (code === "unauthenticated" && this.cluster.credentials.canRenew && performance.now() > this.#renewedAt + RENEWAL_MS) {
       await this.cluster.credentials.renew(this.#credential, call.until);

@@ -54,6 +54,7 @@ LAST_ATTEMPT_SECONDS = 1.0
 RENEWAL_SECONDS = 1.0
 FIRST_PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
+TOO_LATE_TO_REFRESH = "the deadline came before the edit could go again with a fresh token; try again"
 
 
 @dataclass(slots=True)
@@ -227,7 +228,7 @@ class Attempts:
         untried = [node for node in self._nodes if node not in self._tried and not node.health.is_silent]
         doubts_clock = self._doubts_clock(code)
         if time.monotonic() >= call.until:
-            raise failure
+            raise Failed("no_replica", TOO_LATE_TO_REFRESH) if code == "stale_token" and self._follow_advice(failure) else failure
         if self._follow_advice(failure):
             return
         if code == "unauthenticated" and self._cluster.credentials.can_renew() and time.monotonic() > self._renewed_at + RENEWAL_SECONDS:

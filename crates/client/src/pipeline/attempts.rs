@@ -29,6 +29,8 @@ const UNSEEN_STAY: Duration = Duration::from_secs(1);
 /// An attempt that the deadline cuts short would turn a refusal into a doubt.
 const LAST_ATTEMPT: Duration = Duration::from_secs(1);
 const SLOWEST_BYTES_PER_MS: u64 = 10;
+const TOO_LATE_TO_REFRESH: &str =
+    "the deadline came before the edit could go again with a fresh token; try again";
 
 /// Beyond a second, for which every timeout has room.
 fn time_to_send(call: &Call) -> Duration {
@@ -300,10 +302,18 @@ impl<T> Pipeline<T> {
             call::set_await_after(call, false);
             return self.dispatch(key, now);
         }
-        if terms.deadline <= now || terms.yields_on.is_some_and(|code| retry::is_curable(&error, code)) {
+        let (is_late, is_stale) = (terms.deadline <= now, code == ErrorCode::StaleToken);
+        if is_late && !is_stale || terms.yields_on.is_some_and(|code| retry::is_curable(&error, code)) {
             return self.fail_with(key, error);
         }
         let is_mended = pending.follow_advice(&error, link, &self.clock);
+        let error = match is_mended && is_stale {
+            true => trellis_api::Error::new(ErrorCode::NoReplica, TOO_LATE_TO_REFRESH),
+            false => error,
+        };
+        if is_late {
+            return self.fail_with(key, error);
+        }
         pending.met_no_replica |= code == ErrorCode::NoReplica;
         // An outbox can cure `behind`, whatever the other nodes say after it.
         let is_queued = pending.terms.under_way.as_ref().is_some_and(|it| it.queued_as.is_some());
