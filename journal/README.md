@@ -170,7 +170,7 @@ The decisions of these still hold, but their details and figures are partly of t
 ## Bugs
 
 One file for each bug that has been found since `861fd06`: how it showed, its cause, the fix, its test and its cost. Where a file
-above says otherwise, these are the later word. [The known issues](../README.md#known-issues) have what is still open, in a user's words.
+above says otherwise, these are the later word. [The README](../README.md#known-issues) and [the known issues](../docs/known-issues.md) have what is still open, in a user's words.
 
 ### Open, wholly or in part
 

@@ -1,6 +1,6 @@
 # A few batches held up every node
 
-Status: fixed. The steps over a long backlog are [another matter](../README.md#known-issues).
+Status: fixed. The steps over a long backlog are [another matter](../docs/known-issues.md#too-little-cpu-or-memory).
 
 ## Who found it
 

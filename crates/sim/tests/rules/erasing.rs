@@ -81,6 +81,6 @@ fn a_replica_that_lacks_an_erase_shows_no_earlier_outcome_to_its_token() {
 
 #[test]
 #[should_panic(expected = "erased text stays on a disk")]
-fn known_issue_an_erase_takes_the_name_of_its_list_off_the_disks() {
+fn limit_an_erase_leaves_the_name_of_its_list_on_the_disks() {
     tell("ann@west add milk 1 -> ok\n ann@west erase -> erased\n sleep 2\n gone list0 west");
 }
