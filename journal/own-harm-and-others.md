@@ -55,7 +55,7 @@ Three seeds were only slow, and are not fixed:
 
 ## The sweep after these fixes
 
-Of 19,200 fresh seeds, on five commits from `31d654fa` on, 13 failed. None was a fork or a loss, and none showed a wrong list or outcome. They reproduce on the commit in the first column, or on one close to it.
+Of 20,000 fresh seeds, on six commits from `31d654fa` to `a47bd104`, 14 failed. None was a fork or a loss, and none showed a wrong list or outcome. They reproduce on the commit in the first column, or on one close to it.
 
 | Seed | What showed | Cause, as far as it is traced |
 |---|---|---|
@@ -69,7 +69,12 @@ Of 19,200 fresh seeds, on five commits from `31d654fa` on, 13 failed. None was a
 | 172005196 (`110236e5`) | `session_lost`, though a replica had the edit | Its only disk was put back while the request waited, and a third replica got the edit after it had answered. The check allows that only for the returned node itself |
 | 171006244 (`110236e5`) | An accepted loss did not end | After a total loss, two refilling replicas never answered the leader's repair. Not traced further |
 | 171006044 (`110236e5`) | A list got an entry every 2 s for ever | After an upgrade from format 5 and lost edits. Not traced further |
+| 173000533 (`a47bd104`) | Idle replicas kept talking | Not traced |
 | 171006654 (`1a2e0989`) | A needless `stale_token` | Not traced |
+
+**Two of CI's own seeds stall on `a47bd104`, and are not fixed:** 401 and 2080. In both, the leader is outside the majority that the simulator spares, and one member's claims take over 10 s.
+In 2080 its link to the leader flaps and loses half the frames, and it takes no detour there, though its frames to two other peers get through. In 401 that link carries 500 bytes a second.
+Both pass with the old order of candidates, but that also changes the run long before the fault.
 
 The story of a leader whose lanes crawl began to fail with `behind`, because the list was in doubt while the choked region had its edits. In one telling each, formats 5 and 6 gave 31 and 29 such refusals,
 so the story had passed by luck. Its claim is now `brief`, as the seeds' own probe is.
