@@ -4,7 +4,7 @@
 //!
 //! The scale is that of `peak-few-lists`. There are no sockets, tokens are not sealed, and no log is written. The
 //! second half of the run is measured. Collection begins after 70 seconds. At the end one node starts again.
-//! `scripts/profile instructions` counts what `Cluster::iterate` does within `Cluster::run_measured`.
+//! `scripts/profile instructions` counts what `Cluster::iterate` does once `Cluster::run_measured` has begun.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -205,8 +205,7 @@ struct Cluster {
 impl Cluster {
     #[inline(never)]
     fn run_measured(&mut self, seconds: f64, shoppers: &mut Shoppers) -> anyhow::Result<()> {
-        // Were it the last thing done, the call would be a jump, and callgrind would see no return from here.
-        std::hint::black_box(self.run(seconds, shoppers, Shoppers::shop))
+        self.run(seconds, shoppers, Shoppers::shop)
     }
 
     fn run(

@@ -69,9 +69,11 @@ pub struct Second {
     /// Lists that a node looked for in its store.
     #[serde(default)]
     pub cold_loads: f64,
-    /// Of the threads that send the shoppers' calls, and the messages in which those left.
+    /// Of the threads that send the shoppers' calls. Also how many calls left, and in how many messages.
     #[serde(default)]
     pub generator_cpu_seconds: f64,
+    #[serde(default)]
+    pub calls_sent: u64,
     #[serde(default)]
     pub messages: u64,
     /// How long after its planned time each call left the generator.
@@ -135,6 +137,7 @@ impl Second {
         self.store_bytes += other.store_bytes;
         self.cold_loads += other.cold_loads;
         self.generator_cpu_seconds += other.generator_cpu_seconds;
+        self.calls_sent += other.calls_sent;
         self.messages += other.messages;
         self.lateness.merge(&other.lateness);
         self.claims_won += other.claims_won;

@@ -244,6 +244,7 @@ impl Traffic<'_> {
             let Some(Draft { call, ledger, ticket, caller }) = draft else { continue };
             let (second, region) = (self.tally.second(planned), self.books.ledger(ledger).side.region);
             second.lateness.record(now - planned);
+            second.calls_sent += 1;
             second.messages += u64::from(self.messages.add(region, call.list()));
             let route = self.routes[usize::from(region)].clone();
             let session = self.session_prefix | u64::from(ticket.session);
