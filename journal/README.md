@@ -103,6 +103,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [checking-quantities](checking-quantities.md) | Judging decreases and repeated edits, when no answer says what a replica had seen |
 | [the-ledgers-objections](the-ledgers-objections.md) | Whether the store or the benchmark was wrong about removals in an overload, and objections that explain themselves |
 | [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
+| [yardstick](yardstick.md) | A slice of the peak for one machine, what its generator costs, and failures counted by their cause |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
 | [audits](audits.md) | The past runs of the audit, and what it found |
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |

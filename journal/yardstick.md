@@ -1,0 +1,97 @@
+# A benchmark that shows the peak on one machine
+
+## The problem
+
+Work on CPU was judged by `peak.toml --scale`, and that misled in three ways.
+
+- **A small run was no small peak.** It kept all 1,024 shards, so at scale 0.08 each was a twelfth as busy, and the lists fitted the cache.
+  That hid a bug: with several cold loads a second in a shard, no round of stability ended, and nothing was collected. At scale 0.02 with 20 shards, remembered bytes rose from 9.7 to 47 MB in 40 s, which is every edit. With the fix they stayed at 2.3 to 2.5.
+- **The generator took 20 to 23 µs a call**, or 24 cores at the peak. Each thread called five nodes twice a millisecond, so a message held 2.4 calls at any scale.
+- **Two builds each ran their own generator.** Larger messages make the nodes cheaper too: the same build took 68 µs while its generator kept up, and 49 while a starved one sent in bursts.
+
+## Cold loads on an eighth of the lists
+
+Five replicas of 40 million lists take over 200 GB. But a node's cache holds about 2.3 million, so on 5 million most sessions would find their list in memory.
+
+| Option | Result |
+|---|---|
+| The same Zipf 0.6 on fewer lists | Under 60% of the peak's misses, in a model of the cache |
+| A flatter Zipf, 0.5 on 12 million | Lists are shared about as at the peak, but take 65 GB. On 5 million even an even spread misses at most 54% of the time, against the peak's 83% (both calculated) |
+| A smaller cache | The lists in use need 1.8 million of its 2.3. Not tried |
+| **Draw from 40 million households, and lend lists to all but the busiest** | Misses within 2% of the peak's in the model, and sessions on a list within 10% |
+
+The test in `traffic/openings.rs` is that model. On real nodes at scale 0.02, with the same shards and memory, the slice had 6.8 cold loads for 100 calls and the peak's own lists 6.6.
+Both of those runs were starved of CPU and shed calls, so only their likeness means anything. The loads come from the page cache, so the slice says nothing about a slow disk.
+
+## The slice at scale 0.2
+
+32 cores of AMD EPYC with nothing else running, release builds, in turn. One generator drove both, with one thread for each region.
+
+| | Nodes of 3192f28e | Nodes of 66a4d063 |
+|---|---|---|
+| µs an operation | 46.2, 43.4, 42.3 | 41.5, 40.3, 42.3 |
+| Remembered MB, from start to end | 549 to 785, 525 to 790, 533 to 774: **stalled** | 25 to 24 |
+| Cold loads for 100 calls | 4.4 to 4.5 | 4.1 |
+| The generator's µs a call | 13.1, 12.7, 12.4 | 11.8, 11.7, 12.5 |
+| Its busiest thread | 81 to 87% | 77 to 87% |
+| Its lateness, p99 in ms | **827, 414, 348** | **676, 778, 1,425** |
+| Claim p99, with that lateness in it | 983, 573, 522 | 844, 946, 1,581 |
+
+No call failed, and there was no violation. Five connections carried 49 to 56 calls in a message, and 41 MB/s went between regions.
+
+**The waits are void, through a wrong guess of mine.** I had sized threads for 80,000 calls a second, expecting 7 µs a call. West's one thread had 73,000 at 12 µs, so any slow second became a queue.
+Its bursts also flatter the nodes. A thread now gets 37,500.
+
+## The slice with enough threads
+
+Not measured yet.
+
+## The roofline
+
+At scale 1, 32 cores give 26 µs for each of 1.22 million calls a second. The proxy takes about 1.3 of those. So with the generator at 12 µs the nodes must fall to 12, and nothing is left over.
+
+| µs a call | Now | Floor | What the floor is |
+|---|---|---|---|
+| Nodes | 41 | about 6, estimated | 2.1 for I/O and copying in a prototype, 2 for merging and collecting at five replicas, and the rest for tokens and steps |
+| Generator | 12 | about 3.5, estimated | A gRPC prototype with views and 52 calls in a message took 2.7, without a ledger |
+
+Memory is not the limit: a prefetched 512 bytes cost 65 ns.
+
+## The generator
+
+| Change | Gain by itself |
+|---|---|
+| One region for each thread | Not measured alone on a quiet machine. It takes 12 µs there, and 20 to 23 were measured on a Xeon. Sending a fifth as often, as a stand-in on that Xeon, gave 22.0 to 15.8, and 1.8 at the nodes |
+| Reading a name's digits by a table | Too small to see. It was done for strictness |
+| Lists stay encoded in the client, and are decoded into memory that is reused | Not merged, since it changes the client. Not measured yet on a quiet machine |
+
+**The aim of 6 µs is missed.** On a busy machine, `scripts/profile` put what is not sockets at: decoding 31%, the client's pipeline 25%, checking 19%, drafting 16%, counting and freeing 9%.
+Checking is mostly the first touch of a ledger's items, so skipping lists whose bytes are unchanged would save less than it seems, and was not built.
+
+## What planted wrong answers showed
+
+`ledger/planted.rs` spoils a right answer in every single way, down to each bit of each name. The ledger let three through: a claim on an item that no one added, a capital in an item's number, and a field that no one put. It now objects to them.
+
+It also objected to one right answer. A trial of a long backlog had an item show 5 where the ledger wanted 4. Set 1; another adds 5; a checkout elsewhere buys only the set; an answer from another replica shows 5.
+A session that saw only the set then decreases by 1, at a replica that still lacks the checkout. Its token is not stale there, and the decrease dies with the set. A story in `sim/tests/promises.rs` shows real replicas doing so.
+The ledger now learns such an item again, unless the token was refreshed or that replica has shown the round. The trial's tokens were not kept, so it is likely, but not certain, that this was its case.
+
+From format 6 no decrease takes from an increase that it did not see. That only lets the ledger demand more: an increase counts in full even after an overdraft.
+
+## Faults
+
+- **Rescues.** With west cut off for 16 s and clients reaching both sides, 44 of 48 stranded claims were answered after a rescue. Like the libraries, the benchmark rescues only on `session_unreachable`, and not a read that gets `behind`.
+  A rescued session that goes on editing behind the cut then needs both sides, so 80 reads failed in that run.
+- **Failures by cause.** Leaving out every `session_unreachable` would excuse a node that is merely late. In that run the faults and the lists' edits explained 83 of 84 failures. What they cannot explain counts against the store.
+- **`peak-failure` at scale 0.05**, on a tenth of its lists, had no violation. But the machine was so starved that three calls in four were never sent. All 22 reads that got `behind` were explained.
+- **Cores.** A restarted node inherited the generator's core. Nodes are now confined before each start, so they also size their threads for the cores that they have.
+
+## Old lists
+
+A month at a tenth of the peak's rate is 80 billion edits. The slice's lists need 25 billion of them, since a lent list gets the past of a household that opens sessions, and none keeps over a million ids.
+Writing stores directly would be far quicker, but would tie the benchmark to one build's format. So the edits are sent, and the ids all bear today's date.
+
+## Counting
+
+- The virtual machine has no counters, so instructions are counted by callgrind, on `measure_hosts`. That example still wrote format 4, and on one shard it spent more on scrubbing than on requests. Now an operation takes 41,477 at five hosts, in the `quick` build. Three runs of one build, on a machine with 200 runnable threads, differed by under 0.01%. A count takes two minutes there, and not the one that was the aim.
+- Allocations were first counted by the processor's breakpoints, which stopped the nodes from keeping up. Probes on the allocator's entry replaced them, and need no change to the product. On a starved machine those too made the nodes shed calls.
