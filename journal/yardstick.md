@@ -63,7 +63,7 @@ Memory is not the limit: a prefetched 512 bytes cost 65 ns.
 |---|---|
 | One region for each thread | Not measured alone on a quiet machine. It takes 12 µs there, and 20 to 23 were measured on a Xeon. Sending a fifth as often, as a stand-in on that Xeon, gave 22.0 to 15.8, and 1.8 at the nodes |
 | Reading a name's digits by a table | Too small to see. It was done for strictness |
-| Lists stay encoded in the client, and are decoded into memory that is reused | Not merged, since it changes the client. Not measured yet on a quiet machine |
+| Lists stay encoded in the client, and are decoded into memory that is reused | 2.5 and 2.2 µs, in two pairs of runs side by side at scale 0.015, where a message has five calls: 36.2 to 33.7, and 35.0 to 32.7. Not merged yet: the client gets no work on speed while wrong answers are open |
 
 **The aim of 6 µs is missed.** On a busy machine, `scripts/profile` put what is not sockets at: decoding 31%, the client's pipeline 25%, checking 19%, drafting 16%, counting and freeing 9%.
 Checking is mostly the first touch of a ledger's items, so skipping lists whose bytes are unchanged would save less than it seems, and was not built.
