@@ -1,6 +1,6 @@
 //! The dearest requests that the API accepts. Each takes a few passes over its item at most, and says what it took.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use trellis_lattice::list::{Edit, MAX_BATCH, Operation};
 use trellis_lattice::{EditRequest, Object, Rejected, RequestId, Token};
@@ -215,4 +215,41 @@ fn an_item_that_keeps_selling_out_is_not_searched_again() {
             assert!(serial < 50 || list.object.excess_work().is_zero(), "the second copy of edit {serial}");
         }
     }
+}
+
+/// A collection is charged to nobody, so it is timed. A busy machine can spoil a try, and a quadratic sum fails all.
+fn assert_is_summed_about_as_fast_as_in_format_5(fill: impl Fn(NewList) -> Replica) {
+    let lists = FORMATS.map(fill);
+    let sum = |mut list: Replica| {
+        let (start, due) = (Instant::now(), list.shown());
+        (0..2).for_each(|_| _ = list.collect_in(true, 256));
+        assert_eq!(list.shown(), due);
+        start.elapsed()
+    };
+    let mut tries = (0..5).map(|_| lists.clone().map(sum));
+    assert!(tries.any(|[old, new]| new < 8 * old), "formats 5 and 6 take {:?}", lists.clone().map(sum));
+}
+
+#[test]
+fn a_sum_does_not_look_at_each_repeated_add_for_each_decrease() {
+    assert_is_summed_about_as_fast_as_in_format_5(|list_at| {
+        let [mut west, mut east] = [1, 2].map(list_at);
+        for serial in 1..=3000 {
+            let request = sealed(serial, &[Edit::Add { item: "milk", quantity: 2 }]);
+            west.submit(&request, &Token::default()).unwrap();
+            west.apply(&east.submit(&request, &Token::default()).unwrap().1.unwrap());
+        }
+        (0..3000).for_each(|_| _ = west.plain(Edit::Change { item: "milk", by: -1 }));
+        west
+    });
+}
+
+#[test]
+fn nor_at_each_earlier_decrease_of_one_large_add() {
+    assert_is_summed_about_as_fast_as_in_format_5(|list_at| {
+        let mut list = list_at(1);
+        list.plain(Edit::Add { item: "milk", quantity: 1_000_000 });
+        (0..1000).for_each(|_| _ = list.try_plain(&Edit::encode_batch(&changes([-1, -1]))).unwrap());
+        list
+    });
 }

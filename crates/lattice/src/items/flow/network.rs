@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use smallvec::SmallVec;
+
 use crate::items::count::Effect;
 
 /// A chain, such as an origin, a number in it, and a part.
@@ -13,15 +15,32 @@ pub type Key = (u64, u64, u8);
 /// By key and index. Damage can give two rows one key.
 type Lots = BTreeSet<(Key, u32)>;
 
+/// A taker has seen a lot if it has seen any of the lot's keys.
+pub type Keys = SmallVec<[Key; 1]>;
+
 /// Ranges of keys, each within one chain and with both its ends.
 pub type Sight = Vec<(Key, Key)>;
 
 #[derive(Clone, Debug)]
 struct Lot {
-    key: Key,
+    keys: Keys,
     left: i64,
-    /// The takers that have some of it, and how much.
+    /// The takers that have some of it, in their order, and how much.
     users: Vec<(u32, i64)>,
+}
+
+impl Lot {
+    fn enter(&self, lots: &mut Lots, at: u32) {
+        lots.extend(self.keys.iter().map(|key| (*key, at)));
+    }
+
+    fn leave(&self, lots: &mut Lots, at: u32) {
+        self.keys.iter().for_each(|key| _ = lots.remove(&(*key, at)));
+    }
+
+    fn find(&self, taker: u32) -> Result<usize, usize> {
+        self.users.binary_search_by_key(&taker, |it| it.0)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -56,11 +75,12 @@ fn newest(lots: &Lots, sight: &Sight) -> Option<u32> {
 }
 
 impl Flow {
-    pub fn add_lot(&mut self, key: Key, amount: i64) -> usize {
-        let at = self.lots.len() as u32;
-        self.lots.push(Lot { key, left: amount, users: Vec::new() });
-        if amount > 0 { &mut self.spare } else { &mut self.used }.insert((key, at));
-        self.is_stale |= self.exhausted_sight.get(&key.0).is_some_and(|last| key.1 <= *last);
+    pub fn add_lot(&mut self, keys: Keys, amount: i64) -> usize {
+        let (at, lot) = (self.lots.len() as u32, Lot { keys, left: amount, users: Vec::new() });
+        lot.enter(if amount > 0 { &mut self.spare } else { &mut self.used }, at);
+        let is_in_sight = |key: &Key| self.exhausted_sight.get(&key.0).is_some_and(|last| key.1 <= *last);
+        self.is_stale |= lot.keys.iter().any(is_in_sight);
+        self.lots.push(lot);
         at as usize
     }
 
@@ -88,6 +108,10 @@ impl Flow {
         self.exhausted_lots.iter().map(|it| *it as usize).collect()
     }
 
+    pub fn keys(&self, lot: usize) -> &[Key] {
+        &self.lots[lot].keys
+    }
+
     pub fn users(&self, lot: usize) -> impl Iterator<Item = (usize, i64)> {
         self.lots[lot].users.iter().map(|&(taker, amount)| (taker as usize, amount))
     }
@@ -99,7 +123,7 @@ impl Flow {
         }
         self.exhausted_sight.clear();
         for lot in std::mem::take(&mut self.exhausted_lots) {
-            self.used.insert((self.lots[lot as usize].key, lot));
+            self.lots[lot as usize].enter(&mut self.used, lot);
         }
         let takers = std::mem::take(&mut self.exhausted_takers);
         takers.iter().for_each(|it| self.takers[*it as usize].is_exhausted = false);
@@ -124,7 +148,7 @@ impl Flow {
         let (mut queue, mut met, mut lots) = (VecDeque::from([root]), vec![root], Vec::new());
         while let Some(taker) = queue.pop_front() {
             let Some(lot) = newest(&self.used, &self.takers[taker as usize].sight) else { continue };
-            self.used.remove(&(self.lots[lot as usize].key, lot));
+            self.lots[lot as usize].leave(&mut self.used, lot);
             lots.push(lot);
             for &(user, _) in &self.lots[lot as usize].users {
                 let it = &mut self.takers[user as usize];
@@ -133,7 +157,7 @@ impl Flow {
                 }
                 it.via = (taker, lot);
                 if let Some(spare) = newest(&self.spare, &it.sight) {
-                    self.used.extend(lots.iter().map(|it| (self.lots[*it as usize].key, *it)));
+                    lots.iter().for_each(|it| self.lots[*it as usize].enter(&mut self.used, *it));
                     return Some((user, spare));
                 }
                 queue.push_back(user);
@@ -157,10 +181,10 @@ impl Flow {
         let path = || std::iter::successors(Some(end), |it| Some(self.takers[*it as usize].via.0));
         let path =
             Vec::from_iter(path().take_while(|it| *it != root).map(|it| (it, self.takers[it as usize].via)));
-        let share =
-            |user: u32, lot: u32| self.users(lot as usize).find(|it| it.0 == user as usize).unwrap().1;
+        let share = |user: u32, lot: &Lot| lot.users[lot.find(user).expect("the search came by its share")].1;
         let most = self.takers[root as usize].short.min(self.lots[spare as usize].left);
-        let amount = path.iter().map(|&(user, (_, lot))| share(user, lot)).fold(most, i64::min);
+        let amount =
+            path.iter().map(|&(user, (_, lot))| share(user, &self.lots[lot as usize])).fold(most, i64::min);
         self.give(spare, end, amount);
         for (user, (taker, lot)) in path {
             self.give(lot, user, -amount);
@@ -169,18 +193,18 @@ impl Flow {
         let lot = &mut self.lots[spare as usize];
         lot.left -= amount;
         if lot.left == 0 {
-            self.spare.remove(&(lot.key, spare));
-            self.used.insert((lot.key, spare));
+            lot.leave(&mut self.spare, spare);
+            lot.enter(&mut self.used, spare);
         }
         self.takers[root as usize].short -= amount;
     }
 
     fn give(&mut self, lot: u32, taker: u32, amount: i64) {
-        let users = &mut self.lots[lot as usize].users;
-        match users.iter().rposition(|it| it.0 == taker) {
-            Some(at) if users[at].1 + amount == 0 => _ = users.swap_remove(at),
-            Some(at) => users[at].1 += amount,
-            None => users.push((taker, amount)),
+        let lot = &mut self.lots[lot as usize];
+        match lot.find(taker) {
+            Ok(at) if lot.users[at].1 + amount == 0 => _ = lot.users.remove(at),
+            Ok(at) => lot.users[at].1 += amount,
+            Err(at) => lot.users.insert(at, (taker, amount)),
         }
     }
 }

@@ -100,7 +100,8 @@ impl Plan {
             sights[taker].iter().any(|it| keys.range(it.0..=it.1).next().is_some())
         };
         let keys_of = |is_wanted: &dyn Fn(usize) -> bool| {
-            BTreeSet::from_iter(lots.iter().filter(|at| is_wanted(**at)).map(|at| taking::key_of(row(*at))))
+            let wanted = (0..lots.len()).filter(|lot| is_wanted(lots[*lot]));
+            BTreeSet::from_iter(wanted.flat_map(|lot| flow.keys(lot)).copied())
         };
         let unpassed = keys_of(&|at| !passed.has(row(at).dot));
         if takers.iter().any(|at| flows.state(*at) == State::Contested)
@@ -131,7 +132,9 @@ impl Plan {
                 let later = own().filter(|it| it.kind == Kind::Add && it.part > row(takers[taker]).part);
                 let is_covered =
                     |add: &Row| own().any(|it| pile.cx.covers(it.binding, &Row { id: EditId::NONE, ..*add }));
-                unsealed.extend(later.filter(is_covered).map(|add| taking::key_of(&add)));
+                let covered = Vec::from_iter(later.filter(is_covered));
+                let copies = own().filter(|it| covered.iter().any(|add| add.is_copy_of(it)));
+                unsealed.extend(copies.map(|add| taking::key_of(&add)));
             }
         }
         let staying = Vec::from_iter((0..takers.len()).map(|taker| stays(taker, &unsealed)));

@@ -1,12 +1,14 @@
 //! An item's standing rows as a [flow](super::network): increases are lots, and decreases take from those that they have seen.
 //!
+//! An add is one lot, with the key of each of its copies.
+//!
 //! Concurrent sets are layers. Each adds what it has above the next smaller, and whoever has seen one has seen all below it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
-use super::network::{Flow, Key, Sight};
+use super::network::{Flow, Key, Keys, Sight};
 use crate::items::count::{Context, Effect, Fate};
 use crate::items::row::{Kind, Row};
 use crate::{EditId, Origin, Span};
@@ -49,7 +51,9 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
 
     for at in of(Kind::Add).filter(speaks) {
         let row = &rows[at].0;
-        flow.add_lot(key_of(row), row.amount);
+        let duplicates = with_id(row.id).filter(|it| !speaks(it)).map(|it| &rows[it].0);
+        let copies = duplicates.filter(|it| it.is_copy_of(row)).chain([row]);
+        flow.add_lot(Keys::from_iter(copies.map(key_of)), row.amount);
         lots.push(at);
     }
     let mut sets = Vec::from_iter(of(Kind::Set).filter(speaks));
@@ -58,12 +62,12 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
     let mut below = 0;
     for at in sets {
         let amount = rows[at].0.amount;
-        flow.add_lot((LAYERS, amount as u64, 0), amount - std::mem::replace(&mut below, amount));
+        flow.add_lot(smallvec![key_of(&rows[at].0)], amount - std::mem::replace(&mut below, amount));
         lots.push(at);
     }
     let origins = BTreeSet::from_iter(of(Kind::Add).map(|at| rows[at].0.dot.origin));
-    let (all_sets, duplicates) =
-        (Vec::from_iter(of(Kind::Set)), Vec::from_iter(of(Kind::Add).filter(|at| !speaks(at))));
+    let mut all_sets = Vec::from_iter(of(Kind::Set).map(|at| &rows[at].0));
+    all_sets.sort_by_key(|it| it.amount);
     let range = |chain, after: u64, last| ((chain, after + 1, 0), (chain, last, u8::MAX));
     for at in of(Kind::Decrease).filter(speaks) {
         let (row, mut sight) = (&rows[at].0, Sight::new());
@@ -74,16 +78,15 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
             ranges.extend(
                 binding.spans().flat_map(Span::with_shadows).map(|it| range(it.origin.0, it.after, it.last)),
             );
-            let copied = duplicates.iter().map(|it| &rows[*it].0).filter(|it| cx.covers(binding, it));
-            for id in binding.names().chain(copied.map(|it| it.id)) {
+            for id in binding.names() {
                 let adds = with_id(id).filter(speaks).map(|it| &rows[it].0).filter(|it| it.kind == Kind::Add);
                 ranges.extend(adds.map(|it| (key_of(it), key_of(it))));
             }
-            let seen_sets = all_sets.iter().map(|it| &rows[*it].0).filter(|it| cx.covers(binding, it));
-            ranges.extend(seen_sets.map(|it| it.amount as u64).max().map(|top| range(LAYERS, 0, top)));
+            let top = all_sets.iter().rfind(|it| cx.covers(binding, it));
+            ranges.extend(top.map(|it| range(LAYERS, 0, it.amount as u64)));
             sight.extend(ranges.into_iter().filter(|it| it.0 <= it.1));
         }
-        let own = with_id(row.id).filter(speaks).map(|it| &rows[it].0);
+        let own = with_id(row.id).map(|it| &rows[it].0);
         for later in own.filter(|it| is_later_part(it, row)) {
             let key @ (chain, number, part) = key_of(later);
             let around = |(first, last): (Key, Key)| match (first..=last).contains(&key) {
