@@ -11,6 +11,7 @@ mod imports;
 mod limits;
 mod matching;
 mod oracle;
+mod outboxes;
 mod promises;
 mod replica;
 mod rules;

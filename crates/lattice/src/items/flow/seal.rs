@@ -13,7 +13,7 @@ use crate::items::binding::{NewBinding, Order};
 use crate::items::collect::is_old;
 use crate::items::count::{Context, Fate};
 use crate::items::pile::Pile;
-use crate::items::row::{Kind, Row};
+use crate::items::row::{Age, Kind, Row};
 use crate::items::sum::is_made;
 use crate::{Cut, Dot, EditId, Origin, Point, Seen, Span};
 
@@ -69,6 +69,9 @@ pub(super) fn widen(
     if edits.len() <= if sealed.is_empty() { 2 * unsummed } else { unsummed } {
         return None;
     }
+    if edits.len() <= MAX_SPARED_SHARES * unsummed && edits.iter().any(|row| may_be_of_a_flush(row, cut)) {
+        return None;
+    }
     edits.sort_by_key(|row| (row.dot, row.part));
     let (held_back, open): (Vec<&Row>, Vec<&Row>) = edits.iter().partition(|row| sealed.has(row.dot));
     let passed = without_own_removals(pile.cx, rows, &edits, (cut, passed));
@@ -121,6 +124,12 @@ fn without_own_removals(
         first.map_or(last, |it| last.min(Dot { number: it.number - 1, ..last }))
     };
     passed.iter().map(before_first).collect()
+}
+
+/// An outbox sends all its edits under the token of its last list, so a seal over its earlier ones would refuse the rest.
+/// A writer's edit that is not yet old may be one of those. Its ageing brings another collection.
+fn may_be_of_a_flush(row: &Row, cut: &Cut) -> bool {
+    matches!(row.age, Age::DatedBy(_, millis) if millis >= cut.ids_before)
 }
 
 /// The last dot of each origin that the row's vector or spans cover.
