@@ -11,6 +11,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) | Fixing what an edit takes in its request. It replaces the rules of `lattice`, `edit-names` and `late-copies-and-gaps` |
 | [decreases-as-a-flow](decreases-as-a-flow.md) | A decrease takes only from what it saw: the rule, long items, and the change from the old rule |
 | [sums-and-checkouts-in-a-flow](sums-and-checkouts-in-a-flow.md) | What a checkout leaves of a flow, what a sum makes of it, which edits are sealed, and the oracle for all that |
+| [review-of-the-flow](review-of-the-flow.md) | What a second reader checked in the oracle, planted in the rule, and broke |
 | [order-of-edits](order-of-edits.md) | Keeping each edit before those that saw it, whichever copies a replica has |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [claims-without-holds](claims-without-holds.md) | Tentative Raft entries. They replace the holds of `one-round-trip` |

@@ -1,0 +1,41 @@
+# A review of the flow, by a reader who wrote none of it
+
+It covers [decreases](decreases-as-a-flow.md), [sums and checkouts](sums-and-checkouts-in-a-flow.md), `await_after`, and the changed checks.
+
+## The checks
+
+In format 5 the oracle and the check of order demand what they did, over the same seeds. In format 6 the check of order demands one value, where it allowed a set.
+A matching of single units and a search of orders must both give that value. No limit of size or work has changed.
+
+Three excuses are new. Around an upgrade either rule may count a summed item. An edit at a replica that has not heard of format 6 may put its item back under the old rule.
+And the oracle skips an item whose checkout had a short decrease that waits only for an id. Before, it skipped all carrying.
+A separate search closed that last gap once: in 4,000 histories with awaited ids, sums, restarts, checkouts and erases, the receipts and the list added up.
+
+Twelve mistakes were planted, and the searches caught each within its first 1,200 histories:
+
+- in the count: a batch's later add is seen; a vector reaches one edit too far; no decrease makes room for another; a repeated add, or a repeated decrease, has only its first copy; every set is seen; the old rule is never chosen;
+- in sums: no advance; no used set; a decrease may cut into a seal;
+- in a checkout: nothing is kept; the exhausted group is kept though only a served decrease waits.
+
+## What broke
+
+**A sum took memory in the square of the edits.** Each decrease had a range for every repeated add that it covered.
+With 3,000 of each, a sum took 883 MB and 4.3 s, at every replica. A lot now has the keys of all its copies, which takes 19 MB and 0.06 s.
+Each decrease of one large add also looked through all the earlier ones: 0.87 s for 30,000, and now 0.26 s.
+
+**An outbox lost the end of a long flush.** It sends all its edits under one token. Once over 512 stood on one item, a collection sealed the first,
+and each later decrease got `token_too_old`. Format 5 took them, since a decrease could take what it had not seen.
+On real nodes, 36 of 100 queued batches of 20 decreases failed over a slow link. A flush of 81 s was too short to show it.
+
+| Option | |
+|---|---|
+| Take a decrease that has seen every sealed add | After the sum nobody can tell which adds its `after` names. And one add of another shopper defeats it |
+| Libraries join their answers' tokens | Three changes, and that one add still defeats it |
+| **Seal nothing while a writer's edit is young,** up to 2,048 edits | Five lines. It also helps sets and removes. A flush that breaks off for over a minute can still fail, as [the limits](../docs/limits.md#how-old-a-token-can-be) say |
+
+## What held, and what is left
+
+On three real nodes behind a cut, the merge table held. So did decreases through two checkouts and an erase, an awaited id that never comes,
+one that is bound anew, two edits that await each other, a repeated batch, and the bound of 4,096 awaited ids.
+
+Thousands of *concurrent* sets of one item, each beside a decrease, still take time in their square: 0.8 s for a sum of 3,000, against 0.03 s in format 5.
