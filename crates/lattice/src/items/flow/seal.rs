@@ -1,7 +1,7 @@
 //! Which edits of a long item are sealed, so that a later collection can [sum](super::sum) them.
 //!
 //! A token that lacks a sealed edit can no longer take from the item. So an edit is sealed only once it has enough
-//! *followers*: edits that were made at a replica which had it. A token that lacks it lacks all of those too.
+//! *followers*: edits that were made at a replica which had it. A token that lacks it lacks all of those too, but for its session's own.
 //!
 //! A decrease's binding tells some of what its replica had. Sessions that do not read tell little, so some adds of a long item say it too.
 
