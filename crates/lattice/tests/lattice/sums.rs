@@ -207,13 +207,21 @@ impl History {
 
 #[test]
 fn a_sum_changes_nothing_beside_decreases_that_wait_for_late_adds() {
-    search(|seed| {
-        let mut history = History::new(seed);
-        let told = |why, history: &History| {
-            format!("seed {seed}, {} unsummed: {why} after {:#?}", history.unsummed, history.told)
-        };
-        or_panic(|| history.run()).map_err(|why| told(why, &history))
-    });
+    search(history);
+}
+
+/// Its last row was a decrease that the sum had left idle.
+#[test]
+fn a_retired_origin_stays_in_the_seal_of_its_summed_adds() {
+    history(214_351).unwrap();
+}
+
+fn history(seed: u64) -> Result<(), String> {
+    let mut history = History::new(seed);
+    let told = |why, history: &History| {
+        format!("seed {seed}, {} unsummed: {why} after {:#?}", history.unsummed, history.told)
+    };
+    or_panic(|| history.run()).map_err(|why| told(why, &history))
 }
 
 #[test]

@@ -193,7 +193,8 @@ impl Plan {
         totals.iter().for_each(|&(dot, amount)| summed.add(made(Role::Subtotal, dot, Kind::Add, 1, amount)));
         self.make_rows(rows, home, summed);
         // A retirement takes an origin that has no row out of the seal, and a token that lacks its edits would then pass.
-        let stay = rows.iter().filter(|it| it.1 != Fate::Spent).map(|it| it.0.dot);
+        // A decrease that stays may yet be dropped as idle.
+        let stay = rows.iter().filter(|it| it.1 != Fate::Spent && it.0.kind.is_increase()).map(|it| it.0.dot);
         let in_use = Seen::from_iter(stay.chain(summed.rows.iter().map(|it| it.0.dot)));
         let is_lost = |dot: &Dot| in_use.get(dot.origin) == 0 && sealed.has(*dot) && !folded.has(*dot);
         for dot in Seen::from_iter(edits.iter().map(|row| row.dot).filter(is_lost)).iter() {
