@@ -103,6 +103,8 @@ pub struct Item {
     /// Its last `set` may have missed such edits, which do not make a token stale.
     has_leftovers: bool,
     was_relearnt: bool,
+    /// Some session has seen edits of it by a `stale_token`, and perhaps by no read.
+    was_refreshed: bool,
     /// It was learnt again from an answer that its own replica may be behind. A decrease there may still take from
     /// what a checkout has bought, and die with that.
     may_miss_checkout: bool,
@@ -209,6 +211,7 @@ impl Item {
             can_hide_edits: false,
             has_leftovers: false,
             was_relearnt: false,
+            was_refreshed: false,
             may_miss_checkout: false,
             agreed: None,
             writer,
@@ -381,6 +384,7 @@ impl Ledger {
             item.has_leftovers = item.can_hide_edits && !token_saw_all;
         }
         item.can_hide_edits |= takes_away;
+        item.was_refreshed |= manner.refreshed_by.is_some();
         (item.quantity, item.agreed) = (quantity, None);
         item.source = item.source.and(source);
         item.writer = if token_saw_all || is_writer || replaces { ticket.session } else { NOBODY };
@@ -412,10 +416,11 @@ impl Ledger {
     }
 
     /// The session sends its edits again in another region. There the new copies bring along only what the session had
-    /// seen, and not all that the first replica had.
+    /// read, and not all that the first replica had, nor what a `stale_token` gave it.
     pub fn resends_edits_of(&mut self, session: u32) {
         self.strayed = true;
-        for item in self.items.iter_mut().filter(|item| item.writer == session && item.has_leftovers) {
+        let may_rest_on_others = |item: &Item| item.has_leftovers || item.was_refreshed;
+        for item in self.items.iter_mut().filter(|item| item.writer == session && may_rest_on_others(item)) {
             item.writer = NOBODY;
         }
     }

@@ -270,6 +270,21 @@ fn a_decrease_may_die_with_a_checkout_until_its_replica_has_shown_that() {
 }
 
 #[test]
+fn a_rescue_brings_along_the_sessions_own_edits_and_not_those_of_a_fresh_token() {
+    for (adder, refreshed_by, may_miss) in [(BOB, None, false), (ANN, Some(HERE), true)] {
+        let mut story = Story::new(0);
+        let serial = story.ledger.new_serial();
+        story.edit(adder, serial, 9, HERE);
+        let decrease =
+            story.ledger.send(Intent::Edit { serial, quantity: 6, replaces: false }, BOB, Past::NONE);
+        story.ledger.edited(&decrease, HERE, Manner { repeated: false, refreshed_by });
+        assert!(!story.reads(BOB, THERE, &[], 0));
+        story.ledger.resends_edits_of(BOB);
+        assert_eq!(story.reads(BOB, THERE, &[], 0), may_miss);
+    }
+}
+
+#[test]
 fn a_repeated_set_takes_nothing_that_came_after_it() {
     let mut story = Story::new(0);
     let serial = story.add(2);
