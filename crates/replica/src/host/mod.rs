@@ -741,6 +741,11 @@ impl<O: Object> Host<O> {
         Some((slot.head.turn, &slot.object))
     }
 
+    /// Whether the token is of the epoch that an object at this turn has here.
+    pub fn is_in_epoch_of(&self, id: ShardId, turn: u64, token: &crate::Token) -> bool {
+        self.shard(id).is_some_and(|it| it.replica.is_in_epoch_of(turn, token))
+    }
+
     /// The batch with the last entries that this replica has committed by counting its own copy.
     pub fn counted_in(&self, id: ShardId) -> BatchId {
         self.shard(id).map_or_else(BatchId::default, |it| it.replica.group.counted_in)

@@ -130,6 +130,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the session is not told")]
+    fn known_issue_a_second_loss_within_the_same_minute_begins_a_later_epoch() {
+        let (first, second) = (&mut rig(FORMAT_6), &mut rig(FORMAT_6));
+        first.visit().begin_lineage(0, 0);
+        second.cx.clock.wall_micros += 59_000_000;
+        second.visit().begin_lineage(0, 0);
+        let token = read(first, Token::default());
+        assert!(second.visit().is_of_an_earlier_epoch(&token), "the session is not told");
+    }
+
+    #[test]
     fn lineages_rise_and_leave_room_whatever_the_clocks_say() {
         let rig = &mut rig(FORMAT_6);
         for micros in [0, NOW_MICROS, NOW_MICROS, 0, u64::MAX, u64::MAX] {

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use trellis_lattice::{Key, Object, Point, Seen, list};
 use trellis_mesh::NodeId;
-use trellis_replica::{BatchId, Counters, Frontier, Host, Seat, ShardId, ShardStatus, Status};
+use trellis_replica::{BatchId, Counters, Frontier, Host, Seat, ShardId, ShardStatus, Status, Token};
 
 use super::World;
 use super::troubles::MAX_NODES;
@@ -145,6 +145,13 @@ impl World {
             Some((turn, object)) => Some(Frontier { turn, seen: object.seen(Point::Merged).clone() }),
             None => trellis_replica::stored_frontier(&process.store, shard, key).ok(),
         }
+    }
+
+    pub fn is_in_epoch_of(&self, node: NodeId, key: &Key, token: &Token) -> bool {
+        let (shard, process) = (self.shard_of(key), self.machine(node).process());
+        process.zip(self.copy_at(node, key)).is_some_and(|(process, copy)| {
+            process.hosts[shard.host(self.shape.hosts)].is_in_epoch_of(shard, copy.turn, token)
+        })
     }
 
     /// A token may leave a dot out only if that was agreed before a retirement that the token includes.
