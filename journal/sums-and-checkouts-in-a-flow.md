@@ -57,7 +57,7 @@ An edit *follows* another if its replica had that one. Later edits of the same o
 with its origin's later edits. Collections used to drop what a decrease awaits once that had come. They now keep it, since it says what the replica lacked.
 
 That is not enough where sessions never read, since their decreases see only their own origin. Five regions would each keep 256 rows, and the scenario `tombstones` allows 16 KiB.
-So one add in 16 of a long item also stores its replica's version vector. With that, 3,000 such changes take 19 KB, their ids included.
+So one add in 16 of a long item also stores its replica's version vector. With that the scenario stores 11,963 bytes for 3,000 changes, where it stored 29,561.
 
 Two bounds remain, both for size. If over 2,048 edits would stay, fewer followers are enough, and the adds that hold back so many decreases are sealed.
 And a retirement drops an origin without rows from a seal, which would let a token pass that lacks its edits. So a sum keeps a row for each of 64 retired origins,

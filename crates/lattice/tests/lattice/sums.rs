@@ -322,16 +322,19 @@ fn an_item_that_a_thousand_incarnations_have_changed_stays_small_and_miscounts_n
     let (mut list, mut tokens) = (Replica::list_of_format_6(1), Vec::new());
     for nth in 0..1000 {
         list.origin = Origin(100 + nth);
-        changes(&mut list, [2, -1], 4);
+        for (serial, by) in (4 * nth + 10..).zip([2, -1, 2, -1]) {
+            let request = EditRequest { is_first_copy: true, only_seen: false, ..change(serial, by) };
+            list.submit(&request, &Token::default()).unwrap();
+        }
         list.everywhere = list.have.clone();
         tokens.push(list.read(Token::default()).unwrap());
         list.collect(16);
         list.take(&Entry { retired: Some(list.frontier().seen), ..list.entry() });
     }
-    assert!(list.bytes().len() < 6 << 10, "{} bytes", list.bytes().len());
+    assert!(list.bytes().len() < 3 * 4000 + (6 << 10), "{} bytes with its ids", list.bytes().len());
     for (nth, token) in tokens.iter().enumerate() {
         let (mut list, lacked) = (list.clone(), 4 * (999 - nth as i64));
-        let refusal = list.submit(&sealed(9, &[REMOVE]), token).err();
+        let refusal = list.submit(&sealed(9999, &[REMOVE]), token).err();
         assert!(refusal.is_none() || refusal == Some(Rejected::TokenTooOld) && lacked >= 16);
         assert_eq!(list.shown().quantity("milk"), if refusal.is_none() { lacked / 2 } else { 2000 });
     }
