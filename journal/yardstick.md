@@ -82,7 +82,7 @@ From format 6 no decrease takes from an increase that it did not see. That only 
 
 - **Rescues.** With west cut off for 16 s and clients reaching both sides, 44 of 48 stranded claims were answered after a rescue. Like the libraries, the benchmark rescues only on `session_unreachable`, and not a read that gets `behind`.
   A rescued session that goes on editing behind the cut then needs both sides, so 80 reads failed in that run.
-  The first ledger then objected wrongly, 79 times in 580 rescues: it expected a rescue to bring along others' edits that the session had only from a `stale_token`. `trellis check` already knew that it does not.
+  The first ledger then objected wrongly to one item, in 1,200 rescues: it expected a rescue to bring along others' edits that the session had only from a `stale_token`. `trellis check` already knew that it does not. Since then, six runs with 7,084 rescued calls had no violation, three of them on the nodes of 3192f28e.
 - **Failures by cause.** Leaving out every `session_unreachable` would excuse a node that is merely late. In that run the faults and the lists' edits explained 83 of 84 failures. What they cannot explain counts against the store.
 - **`peak-failure` at scale 0.05**, on a tenth of its lists, had no violation. But the machine was so starved that three calls in four were never sent. All 22 reads that got `behind` were explained.
 - **Cores.** A restarted node inherited the generator's core. Nodes are now confined before each start, so they also size their threads for the cores that they have.
