@@ -132,6 +132,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
 | [removed-item-on-an-old-disk](removed-item-on-an-old-disk.md) | What tells a removed add on an old disk from a new one, when every record of progress is lost |
 | [epochs](epochs.md) | An accepted loss begins an epoch, and ids may be only a minute ahead |
+| [review-of-losses](review-of-losses.md) | Which rows on losses are bugs and which are limits, and two checks that were too wide |
 | [looser-checks](looser-checks.md) | Checks that are looser than on 757f6c95 |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes of format 5 cost |
 | [invariants-of-a-session](invariants-of-a-session.md) | What a library's session must keep true |

@@ -3,7 +3,7 @@
 A limit is true only if no answer, wait or refusal is right in both of its histories. A model that had not seen [the first weighing](limits.md) being made
 tried each row of the fault model, and each exception to erasing. It went by reading, and built nothing. Of twenty, six stand.
 
-The other fourteen are bugs, in whole or in part, and are among the README's known issues. None of the ways below has been built yet, unless its own entry says so.
+The other fourteen could be avoided, in whole or in part. [A later review](review-of-losses.md) sorted those that were left. None of the ways below has been built yet, unless its own entry says so.
 
 | Limit | Verdict | What was tried, or what would be right in both |
 |---|---|---|

@@ -1,0 +1,30 @@
+# Which rows on losses are bugs
+
+A model that had not written [epochs](epochs.md), the lasting receipts or the refusals of import went through the README's rows and the changed checks.
+
+## The rows
+
+A row stays in the README if a client gets a wrong answer that the fault model does not state.
+
+| Row | Verdict | Why |
+|---|---|---|
+| A list reads as empty once rot has taken every trace of it | A limit | Its edits have died with their last copy, as on an emptied disk. To refuse would close every empty list of the shard |
+| `sync: all` misses a snapshot behind a cut; a void folder keeps its edits | Limits | Nobody can wait for a copy that runs unknown, and the edits can be brought back |
+| Stamps stay ahead after all clocks were | A limit | A stamp cannot fall along its list |
+| An erase leaves the name | A limit | The API says so |
+| Edits are called lost though none is, in two ways | Cautious reports | Exit 3 means lost or unproven |
+| A removed item comes back from an old disk | A bug | It also does in format 6, if the add was collected before. That now has a test |
+| A lost claim runs again after the clocks have fallen back | A bug, newly listed | A story shows it, with clocks that were 200 s ahead |
+| Two losses within one minute share a lineage | A bug, newly listed | A unit test shows it. To wait for the next minute would end it, but slow every acceptance |
+
+## The checks
+
+The simulator excused `session_lost` for any token with a turn, in any shard that had ever been set back. A session that was lost again after it had dropped its token would have passed.
+Now some replica must also be in another epoch than the token. `operators-18` still let the token of a given-up claim be served, and now demands `session_lost`.
+
+The audit excuses `session_lost` for any token from before a loss, though it may have seen no turn. It cannot tell: a collection takes a turn and no position.
+
+## A wrong guess
+
+A lineage bars ids from when its own replica first found damage. A replica that was cut off may have found it long before the others took the lost claim, and that bar is indeed too early.
+But when rows rot everywhere, each replica also raises the shard's horizon, and the latest stands. No story got past that. `a_given_up_claim_does_not_run_again_though_one_replica` holds it in place.
