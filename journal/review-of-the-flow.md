@@ -33,6 +33,13 @@ On real nodes, 36 of 100 queued batches of 20 decreases failed over a slow link.
 | Libraries join their answers' tokens | Three changes, and that one add still defeats it |
 | **Seal nothing while a writer's edit is young,** up to 2,048 edits | Five lines. It also helps sets and removes. A flush that breaks off for over a minute can still fail, as [the limits](../docs/limits.md#how-old-a-token-can-be) say |
 
+With the third option the same flush had no failure.
+
+**A resend was acknowledged without the copy that it needed,** [as a search had found](sums-and-checkouts-in-a-flow.md). It is now refused.
+
+**The test of a thousand incarnations ran for minutes.** Its edits had ids of one millisecond, and a list with many retirements marks each id by its time and 16 bits.
+With ids of different times it takes 4 s, and 3 KB beside 3 bytes for each id.
+
 ## What held, and what is left
 
 On three real nodes behind a cut, the merge table held. So did decreases through two checkouts and an erase, an awaited id that never comes,

@@ -89,6 +89,6 @@ And a replica that has yet to hear of format 6 may put an item back under the re
 Two histories of `a_sessions_edits_keep_their_order` were met in which an empty disk's edit meets a sum of format 5, and the item is miscounted with no doubt. They need no upgrade, and that rule cannot change.
 One is seed 26394 across an upgrade, shrunk.
 
-**Open in format 6:** seed 210722 of that search. A decrease knows an add only by a dot that an emptied disk has lost, and the item is then sealed beyond its token.
-The session resends both. The decrease's new copy, which would name the add, would cut into the seal. `complete_copies` then makes none and acknowledges the resend, so the add shows in full.
-It takes an emptied disk and over 512 standing edits. The resend should be refused.
+In format 6, seed 210722 of that search failed. A decrease knows an add only by a dot that an emptied disk has lost, and the item is then sealed beyond its token.
+The session resends both. The decrease's new copy, which would name the add, would cut into the seal. `complete_copies` then made none and acknowledged the resend, so the add showed in full.
+It took an emptied disk and over 512 standing edits. Such a resend now gets `token_too_old`.

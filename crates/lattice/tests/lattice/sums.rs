@@ -339,3 +339,27 @@ fn an_item_that_a_thousand_incarnations_have_changed_stays_small_and_miscounts_n
         assert_eq!(list.shown().quantity("milk"), if refusal.is_none() { lacked / 2 } else { 2000 });
     }
 }
+
+/// Ann adds behind a cut, and edits on until her token knows that add only by its dot. Then she decreases at west.
+#[test]
+fn a_resent_decrease_takes_its_resent_add_or_is_refused() {
+    for (bobs, due) in [(0, Ok(2)), (1000, Err(Rejected::TokenTooOld))] {
+        let ([mut west, mut east], mut token) = ([1, 2].map(Replica::list_of_format_6), Token::default());
+        let (add, decrease) = (change(1, 5), change(99, -3));
+        send(&mut east, &add, &mut token);
+        let first_answer = token.clone();
+        for serial in 2..40 {
+            send(&mut east, &sealed(serial, &[Edit::Add { item: "eggs", quantity: 1 }]), &mut token);
+        }
+        let before = token.clone();
+        send(&mut west, &decrease, &mut token);
+        changes(&mut west, [1, 1], bobs);
+        let cut = Cut { seen: west.have.clone(), unsummed: Some(256), ..Cut::default() };
+        west.take(&Entry { cut: Some(cut), ..west.entry() });
+
+        let after = Vec::from_iter(add.id);
+        west.submit(&EditRequest { answered: Some(first_answer.into()), ..add }, &Token::default()).unwrap();
+        let resent = west.submit(&EditRequest { answered: Some(token.into()), after, ..decrease }, &before);
+        assert_eq!(resent.map(|_| west.shown().quantity("milk") - bobs as i64), due);
+    }
+}
