@@ -179,6 +179,14 @@ class Timeline:
     def last_rest(self, time):
         return self.rests[max(0, bisect.bisect(self.rested, time) - 1)]
 
+    def next_rest(self, time: float) -> float:
+        return next((rested for rested in self.rested if rested > time), NEVER)
+
+    def undone_at(self, harm: dict[str, Any]) -> float:
+        """When a folder that this harm took away was put back, if ever."""
+        returns = (later for later in self.harms if later["kind"] == "real" and later["at"] > harm["done"])
+        return next((later["at"] for later in returns if set(later["nodes"]) & set(harm["nodes"])), NEVER)
+
     def since_rest(self, time, *whats):
         return self.between(self.last_rest(time)["done"], time, *whats)
 
