@@ -9,16 +9,17 @@ x  ballast, which only makes a list's past large. It is left out of the record, 
 """
 
 import asyncio, os
+from random import Random
 import erasing
 from apps import BackEnd
 from client import Client, code_of, token_of
-from record import DOUBTS
+from record import DOUBTS, EDITS
 
 RETRY_FOR_S = 45  # An id may be sent again for a minute.
 FINAL = {"token_too_old", "invalid", "id_reused", "id_expired", "too_large", "session_lost"}
 
 # The quantity at first; what each of some sessions does, having seen only that; what is added after all of them; and the quantity in the end.
-# A session that begins with `forget` has seen nothing.
+# After `forget` a session has seen nothing, and after `recall` the first add again. `repeat` sends that add again under its id.
 RACES = [
     (5, [[("change", -1)], [("remove", 0), ("add", 1)]], 0, 1),
     (5, [[("change", -1)], [("set", 3)]], 0, 3),
@@ -28,8 +29,27 @@ RACES = [
     (9, [[("change", -2)], [("change", -3)]], 0, 4),
     (5, [[("change", -1)], [("remove", 0)]], 2, 2),
     (5, [[("forget", 0), ("change", -3), ("change", 7)]], 0, 12),
-    (1, [[("change", -1), ("add", 1)], [("change", -1)]], 0, "0|1"),
     (1, [[("set", 5), ("change", -1)]], 0, 4),
+    (1, [[("forget", 0), ("add", 2)]], 0, 3),
+    (1, [[("forget", 0), ("add", 101), ("recall", 0), ("change", -1)], [("change", -1)]], 0, 100),
+    (5, [[("forget", 0), ("repeat", 0), ("change", -1)]], 0, 4),
+]
+RACES_BEFORE_FORMAT_6 = [(1, [[("change", -1), ("add", 1)], [("change", -1)]], 0, "0|1")]
+RACES_FROM_FORMAT_6 = [
+    (1, [[("change", -1), ("add", 1)], [("change", -1)]], 0, 1),
+    (1, [[("change", -5)], [("add", 3)]], 0, 3),
+    (4, [[("set", 3), ("change", -9)], [("add", 2)]], 0, 2),
+]
+
+# Each of these has a list of its own. It may end in several ways, by what the checkout saw, and each is given as bought/left.
+CHECKOUT_RACES = [
+    (5, [[("checkout", 0)], [("change", 1)]], 0, "5/1|6/0"),
+    (5, [[("checkout", 0)], [("change", -1)]], 1, "5/1|4/1"),
+    (5, [[("checkout", 0)], [("remove", 0)]], 0, "5/0|0/0"),
+    (5, [[("change", -1)], [("checkout", 0), ("add", 1)]], 0, "5/1|4/1"),
+    (5, [[("change", -1)], [("checkout", 0), ("set", 3)]], 0, "5/3|4/3"),
+    (5, [[("change", -2), ("forget", 0), ("checkout", 0)]], 0, "0/3|3/0|5/0"),
+    (1, [[("add", 5), ("change", -3), ("forget", 0), ("checkout", 0)]], 0, "0/3|1/2|2/1|3/0|5/0|6/0"),
 ]
 
 # The same for items with hundreds of edits that stand. First several sessions build the item up to 321, in one of two ways.
@@ -43,6 +63,23 @@ LONG_RACES = [
     (1, [[("change", -2)] * 100, [("remove", 0)]], 2, 2),
     (1, [[("change", -1)] * 100, [("change", 5), ("change", -4)] * 60, [("add", 1)] * 50], 0, 331),
 ]
+LONG_RACES_FROM_FORMAT_6 = [
+    (1, [[("change", -400), ("add", 1)], [("change", -1)] * 100, [("add", 1)] * 50], 0, 51),
+    (1, [[("change", -5)] * 80, [("add", 1)] * 130, [("add", 2)] * 70], 0, 270),
+    (1, [[("change", -7), ("add", 2)] * 70] * 2, 0, 4),
+]
+
+
+def drawn_race(random: Random) -> tuple[int, list[list[tuple[str, int]]], int, int]:
+    """Decreases take as much as they can from what they saw. No other session can use a session's own adds, so those go first."""
+    first, last, left, wanted = random.randint(1, 9), random.randint(0, 2), 0, 0
+    branches = [[("change", random.randint(1, 9) * random.choice([1, -1])) for _ in range(random.randint(1, 5))] for _ in range(random.randint(2, 4))]
+    for branch in branches:
+        own = 0
+        for _, by in branch:
+            own, wanted = max(0, own + by), wanted + max(0, -by - own)
+        left += own
+    return first, branches, last, left + max(0, first - wanted) + last
 
 
 def takes(verb, body):
@@ -154,7 +191,7 @@ class Session:
                     self.aside(self.delay(), "lookup", {"id": body["id"], "round": body["round"]}, [])
                 if verb == "claim" and self.chance(0.02):
                     self.aside(self.delay(), verb, body | {"shopper": "impostor"}, [])
-                return
+                return attempt
             if self.chance(0.4):
                 return
 
@@ -169,9 +206,9 @@ class Session:
 class Shop:
     """All the sessions of one process. The lists `hot`, `shop-N`, `ledger-N` and `counter-N` are shared with the other processes."""
 
-    def __init__(self, client, late_plain_copies=False, busy_items=False, ballast=False, rush=False, watchers=False):
+    def __init__(self, client, late_plain_copies=False, busy_items=False, ballast=False, rush=False, watchers=False, is_before_format_6=False):
         self.client, self.random, self.late_plain_copies, self.busy_items = client, client.random, late_plain_copies, busy_items
-        self.ballast, self.rush = ballast, rush
+        self.ballast, self.rush, self.is_before_format_6 = ballast, rush, is_before_format_6
         self.watched = {f"shop-{number}": [] for number in range(2, 60)} if watchers else {}
         if rush:
             client.timeout_s = 2
@@ -330,11 +367,14 @@ class Shop:
         await session.edit(*self.scripted(item, 0.2))
         await session.read()
 
-    async def race(self, is_long=False):
-        (first, branches, last, due), build = self.random.choice(LONG_RACES if is_long else RACES), self.random.choice(BUILDS) if is_long else []
+    async def race(self, is_long=False, row=None):
+        short, long = (RACES_BEFORE_FORMAT_6, []) if self.is_before_format_6 else (RACES_FROM_FORMAT_6, LONG_RACES_FROM_FORMAT_6)
+        first, branches, last, due = row or self.random.choice(LONG_RACES + long if is_long else RACES + short)
+        build, shared = self.random.choice(BUILDS) if is_long else [], f"races-{self.client.name}-{int(self.client.now() // 15)}"
+        own = f"long-{self.client.unique()}" if is_long else f"bought-{self.client.unique()}" if row in CHECKOUT_RACES else None
         session, item = (
-            Session(self, f"ledger-long-{self.client.unique()}" if is_long else f"ledger-races-{self.client.name}-{int(self.client.now() // 15)}"),
-            f"r{1 + sum(verb != 'forget' for branch in build + branches for verb, _ in branch) + bool(last)}:{due}:{self.client.unique()}",
+            Session(self, f"ledger-{own or shared}"),
+            f"r{1 + sum(verb in EDITS for branch in build + branches for verb, _ in branch) + bool(last)}:{due}:{self.client.unique()}",
         )
         await session.edit("add", {"item": item, "quantity": first})
         await asyncio.sleep(self.random.random() ** 2)
@@ -343,8 +383,8 @@ class Shop:
             rival = Session(self, session.name)
             rival.inherit(session.tokens)
             for verb, amount in branch:
-                if verb == "forget":
-                    rival.inherit([])
+                if verb not in EDITS:
+                    await self.step_aside(session, rival, verb)
                     continue
                 if is_long:
                     await self.pause(rival)
@@ -361,6 +401,19 @@ class Shop:
             await session.edit("add", {"item": item, "quantity": last})
         if session.chance(0.3):
             await self.claim(session, item)
+
+    async def step_aside(self, session: Session, rival: Session, verb: str) -> None:
+        """A step of a race that makes no new edit. The `session` has made the first add."""
+        if verb == "checkout":
+            for _ in range(8):
+                if await rival.order("checkout", shopper=rival.writer, round=0):
+                    break
+                await self.pause(rival)
+            else:
+                raise Over
+        elif verb == "repeat" and code_of(await rival.send(*session.unread[0])):
+            raise Over
+        rival.inherit([] if verb == "forget" else rival.tokens + session.tokens * (verb == "recall"))
 
     async def pause(self, session):
         if self.is_closed:
@@ -445,6 +498,8 @@ class Shop:
         kinds += [self.follow_script] * 10 + [self.come_back_online] * 3 + [self.change_a_sum] * 5 + [self.count] * 3 + [self.race] * 3
         kinds += [self.move_on] * 3 + [self.lease] * 3 + [self.intrude] * bool(self.client.credentials)
         kinds += [self.watch_many] * bool(self.watched)
+        if not self.is_before_format_6:
+            kinds += [lambda: self.race(row=drawn_race(self.random)), lambda: self.race(row=self.random.choice(CHECKOUT_RACES))] * 2
         if self.ballast:
             kinds += [self.pour] + [lambda: self.shop("shop-heavy", claims=0.05)] * 5 + [lambda: self.follow_script(name="ledger-heavy")] * 5
         if self.rush:
