@@ -1,7 +1,7 @@
 """When an edit may be refused, when it must be, and that a stranded session can go on."""
 
-from record import EDITS, NEVER
-from rules_of_edits import reaches, union
+from record import EDITS, NEVER, Attempt
+from rules_of_edits import Edits, reaches, union
 
 ID_LIFE_S = 60
 SUMMED_ABOVE, LEFT_UNSUMMED = 512, 256
@@ -88,8 +88,19 @@ def check_moving_on(edits, attempt):
             edits.findings.fail("stranded_moves_on", attempt, f"{attempt}, though it had sent all its edits there again")
 
 
+def check_telling(edits: Edits, attempt: Attempt) -> None:
+    """In every profile that accepts a loss, each shard gives up disks."""
+    for loss in edits.timeline.of("accept-loss"):
+        if attempt.sent > loss["done"] and any(parent.position and parent.ended < loss["at"] for parent in attempt.parents):
+            edits.findings.count("lost_sessions_are_told")
+            if not attempt.code:
+                edits.findings.fail("lost_sessions_are_told", attempt, f"{attempt} had seen an ordered step from before the loss")
+
+
 def check(edits):
     for attempt in edits.history.attempts:
+        if attempt.verb == "read":
+            check_telling(edits, attempt)
         if attempt.verb == "claim" and attempt.parents:
             check_moving_on(edits, attempt)
         if attempt.verb not in EDITS:

@@ -7,6 +7,7 @@ from record import NEVER
 COPIED_WITHIN_S = 3  # Two running nodes that have had a link for this long are taken to have copied each other's new edits.
 REJOINED_WITHIN_S = 6  # A restarted node that has had enough others in reach for this long has to count again.
 TOLD_WITHIN_S = 10  # By then `accept-loss` has told every node, and they have told each other.
+BARRED_WITHIN_S = 80  # `accept-loss` has waited out its minute by then. One that hangs excuses no later id.
 BEARABLE_LOSS = 5  # In percent. A link that loses more may work, but nothing is demanded of it.
 CHANGES = {
     "member",
@@ -170,7 +171,7 @@ class Timeline:
 
     def may_be_barred(self, drawn: float, answered: float) -> bool:
         """Whether an id of that time is from before `accept-loss` had waited out its minute."""
-        return bool(self.between(drawn, answered, "accept-loss"))
+        return any(drawn < loss["at"] + BARRED_WITHIN_S for loss in self.between(drawn, answered, "accept-loss"))
 
     def may_be_of_an_earlier_epoch(self, given: float, answered: float) -> bool:
         """Whether a token of that time is from before all nodes had taken the word."""
