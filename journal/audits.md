@@ -1,5 +1,42 @@
 # The audits
 
+## 47 profiles on `cb2989da`, in format 6
+
+Each ran once, on a `quick` build, with `--seconds 45 --seed 656327 --jobs 4 --clients 1`: 1,429,069 requests and 594 faults in 26 minutes. 40 were clean, and none had a wrong answer.
+One loss was excused, in `vouched`. All 22,125 races that were judged ended as the rule for decreases says.
+The four cores were shared with CI, at a load average of up to 396. With that and one client process, a profile had about 30,000 requests, where the run below had 75,000. No profile was run again.
+
+| Profile | Violations | What is known |
+|---|---|---|
+| `holes` | `majority_orders` 4 | Central's store rotted at 82.1 s, and from 90.2 it had only west and east. That fits the known stop |
+| `rot` | A reported loss that no answer bore out | Central's log rotted at 23 s, four stores at 38, and south's and north's logs and stores at 48. The backup exited with 3, and held all that was owed. Whether an unanswered edit was lost was not traced |
+| `words_moves`, `power_moves`, `erasing_moves`, `full_moves` | `edits_accepted` 5, 18, 11 and 15, all `unknown` | Eleven or so nodes each, and all four at about the same time. During each request some thread waited for a core for 73% of a second or more, and none ran for over 5%. Not traced further |
+| `power_moves` | `cluster_settles` 1 | For 120 s the cluster did not come to rest, and at the end nodes found most of their peers ailing. It rested 8 s later, once the clients had stopped. So it told only one story |
+| `narrow` | `full_links_shed` 1 | One refusal took 1.8 s beyond the client's own stall. Not traced |
+
+**Not run:** `overload` and `overload_moves`, whose real-time rival would have taken a core from CI, and `upgrade`. Nor was any fix after that commit.
+No profile finalises an upgrade, loses a turn, repeats a decrease under a newer token, sends `await_after`, or imports.
+
+**`session_lost` reaches further than an ordered operation.** In `wiped`, 26 of its 79 went to sessions that had been shown no position above 0.
+Three of those were on a list that had had no ordered operation before the word, so their tokens presumably knew a turn of a collection. The allowance therefore goes by a token's age alone.
+Its 10 s are generous: the last such token was from 0.01 s after the word. The last barred id was drawn 60.7 s after it.
+
+### What changed in the audit before the run
+
+On `3192f28e`, with seed 978926, three of five failing profiles were the audit's own mistakes: `wiped`, `disks` and `mixed`.
+
+| Change | Why |
+|---|---|
+| An edit that was agreed only after its real folder returned is owed from the next rest on | It had passed for one that was copied before the harm. A `set` was answered 15 ms before its only disk was taken away |
+| The operator vouches for a disk with rot only in its store | The manual allows that word. One old disk and three such stores had waited for ever |
+| A timed claim in doubt may take two positions | Its end takes one too |
+| The bar on ids ends 80 s after the word, and a barred id excuses no stray position or missing add | It had lasted as long as the command, and such an id had counted as one that may have run |
+| A read whose token has seen a position from before `accept-loss` must get `session_lost` | That was only allowed. It was checked 21 times |
+| `milk 1; (change -1, add 1) ‖ change -1` must give 1. The races have the rows with a checkout, longer overdrafts, and drawn ones | The rule of format 6. Profile `upgrade` keeps the older rows |
+
+`last_copy` got no allowance and was clean: a restarted region is now named in `unheard`.
+The self-test at first found no list for two of its lies, since both wanted one without a claim. They now suit more lists, and all 56 rules fire on that same record.
+
 ## All profiles on `56d4c50`
 
 All 49 profiles ran once, on a `quick` build, with `--seconds 45 --seed 740368`: 3,659,566 requests and 676 faults in seven minutes. 44 profiles were clean.
