@@ -28,3 +28,12 @@ The audit excuses `session_lost` for any token from before a loss, though it may
 
 A lineage bars ids from when its own replica first found damage. A replica that was cut off may have found it long before the others took the lost claim, and that bar is indeed too early.
 But when rows rot everywhere, each replica also raises the shard's horizon, and the latest stands. No story got past that. `a_given_up_claim_does_not_run_again_though_one_replica` holds it in place.
+
+## A refilling node served the token of a given-up claim
+
+On real nodes, after an upgrade and an accepted loss, one disk was emptied again. For about a second that node showed Ann "bob has milk" under the token of her own win.
+The shard's epoch is in its record of losses, which peers send a round of progress after they learn that it is lacking. A small shard is refilled before that.
+
+A first fix waited only while the node was refilling or unverified, and the story still failed: both had ended. Now a token with a turn waits from when a peer in reach has spoken of another record, until one has come.
+That happens once after a start, and only in a shard that has had a loss. `a_session_is_told_that_its_claim_was_given_up_at_a_node_that_is_refilling` shows it.
+An old disk that answers before any peer's progress has reached it is not covered, nor is one behind a cut.

@@ -131,6 +131,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn covers_session(&self, session: &Token) -> bool {
         self.can_show_all(&session.frontier)
             && self.replica.is_in_epoch_of(self.slot.head.turn, session)
+            && !self.awaits_epoch_for(session)
             && !self.slot.object.has_skipped_retirement(&session.frontier.seen)
     }
 

@@ -13,6 +13,7 @@ use super::lineage::{MAX_TURN, lineage_of};
 use crate::host::context::Context;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
+use crate::replication::progress::PeersLosses;
 use crate::{Frontier, Token};
 
 /// Earlier formats count lineages from 1, and their tokens have no epoch.
@@ -46,6 +47,14 @@ impl Replica {
         token.epoch().is_none_or(|it| it == self.epoch_at(turn))
     }
 
+    /// The peers that have spoken of another record of losses, until the first has sent its own. That takes a round of progress.
+    #[inline]
+    pub fn owers_of_losses(&self) -> impl Iterator<Item = trellis_mesh::NodeId> {
+        let is_due = self.sources.loss_record == PeersLosses::Due;
+        let known = if is_due { &self.sources.known[..] } else { &[] };
+        known.iter().filter(|it| ![0, self.losses.digest()].contains(&it.progress.losses)).map(|it| it.node)
+    }
+
     /// Whether that node is not known to have the losses that this replica has, and so its epoch.
     pub fn may_differ_in_epoch_from(&self, node: trellis_mesh::NodeId) -> bool {
         self.sources.get(node).is_none_or(|it| it.progress.losses != self.losses.digest())
@@ -58,6 +67,14 @@ impl<O: Object> Visit<'_, O> {
     pub fn is_of_an_earlier_epoch(&self, token: &Token) -> bool {
         let epoch = self.replica.epoch_at(self.slot.head.turn);
         epoch > Epoch::FIRST && token.epoch().is_some_and(|it| it < epoch)
+    }
+
+    /// An empty or old disk can get the object before the shard's record of losses, and would take an earlier epoch for the present one.
+    #[inline]
+    pub fn awaits_epoch_for(&self, token: &Token) -> bool {
+        self.replica.owers_of_losses().any(|node| self.cx.reaches(node))
+            && self.cx.format() >= FORMAT_6
+            && token.epoch().is_some()
     }
 
     /// Once every peer has answered a fetch: whether a second loss has taken the token's epoch.

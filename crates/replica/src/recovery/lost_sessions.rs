@@ -76,6 +76,9 @@ impl<O: Object> Visit<'_, O> {
         if self.is_of_a_lost_history(&caller.token) {
             return Some(Refusal::SessionLost);
         }
+        if self.awaits_epoch_for(&caller.token) {
+            return self.has_waited_for_peers(caller).then_some(out_of_reach);
+        }
         let missing: Vec<_> =
             caller.token.frontier.seen.iter().filter(|dot| dot.is_edit() && !self.can_show(*dot)).collect();
         let in_reach = self.replica.peers_in_reach(self.cx);

@@ -749,6 +749,7 @@ impl<O: Object> Shard<O> {
     }
 
     fn on_losses(&mut self, cx: &mut Context, record: LossRecord, details: LossDetails) {
+        self.replica.sources.loss_record = crate::replication::progress::PeersLosses::Received;
         let losses = &mut self.replica.losses;
         let before = losses.digest();
         let mut news = losses.merge(record, details);

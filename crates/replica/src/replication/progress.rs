@@ -99,6 +99,16 @@ pub struct Source {
     pub drained: Option<Seen>,
 }
 
+/// What a replica has had of its peers' record of losses since its start.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum PeersLosses {
+    #[default]
+    Unmentioned,
+    /// Some peer has spoken of one that is not this replica's.
+    Due,
+    Received,
+}
+
 #[derive(Default)]
 pub struct Sources {
     pub known: Vec<Source>,
@@ -108,6 +118,7 @@ pub struct Sources {
     pub has_copy: bool,
     /// Some peer has said that its log was damaged. Every read asks, and need not look at the peers until then.
     pub has_heard_of_damage: bool,
+    pub loss_record: PeersLosses,
     next_round: Duration,
 }
 
@@ -278,6 +289,10 @@ impl Replica {
         // A hole may have taken the record of a commit too, and then only the fragments tell.
         self.sources.has_heard_of_damage |=
             progress.forgot_through > 0 || progress.has_fragments == HasFragments::Yes;
+        let has_other_losses = ![0, self.losses.digest()].contains(&progress.losses);
+        if has_other_losses && self.sources.loss_record == PeersLosses::Unmentioned {
+            self.sources.loss_record = PeersLosses::Due;
+        }
         let made = progress.resends_from.map_or(0, |oldest| progress.have.get(oldest.origin));
         let (heard, owed_reply) = (cx.now(), progress.wants_reply);
         let ahead = (!self.streams.has_received(&progress.have)).then(|| (progress.have.clone(), heard));
