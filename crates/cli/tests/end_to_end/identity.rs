@@ -1022,6 +1022,9 @@ fn new_machines_take_the_place_of_most_regions_only_on_an_operators_word() {
     });
     new.iter().for_each(|new| await_probe(new, "/readyz/ordered", true));
     wait_out_barred_ids();
+    list.post_patiently(EAST, "claim", json!({"item": "milk", "shopper": "bob"}))
+        .expect_error("session_lost");
+    let list = list.session();
     assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["holder"], "ann");
     assert_eq!(list.claim(EAST, "tea", "bob")["outcome"]["verdict"], "won");
 }
