@@ -72,7 +72,7 @@ Of 20,000 fresh seeds, on six commits from `31d654fa` to `a47bd104`, 14 failed. 
 | 173000533 (`a47bd104`) | Idle replicas kept talking | Not traced |
 | 171006654 (`1a2e0989`) | A needless `stale_token` | Not traced |
 
-**Two of CI's own seeds stall on `a47bd104`, and are not fixed:** 401 and 2080. In both, the leader is outside the majority that the simulator spares, and one member's claims take over 10 s.
+**Two of CI's own seeds stalled on `a47bd104`:** 401 and 2080. [One cause is fixed](flapping-ways-were-marked.md). In both, the leader is outside the majority that the simulator spares, and one member's claims take over 10 s.
 In 2080 its link to the leader flaps and loses half the frames, and it takes no detour there, though its frames to two other peers get through. In 401 that link carries 500 bytes a second.
 Both pass with the old order of candidates, but that also changes the run long before the fault.
 
