@@ -46,3 +46,5 @@ On three real nodes behind a cut, the merge table held. So did decreases through
 one that is bound anew, two edits that await each other, a repeated batch, and the bound of 4,096 awaited ids.
 
 Thousands of *concurrent* sets of one item, each beside a decrease, still take time in their square: 0.8 s for a sum of 3,000, against 0.03 s in format 5.
+
+The two tests of large sums first compared times with format 5's, which a busy machine can spoil. They now check only the quantity, so no test would fail if a sum became quadratic again.
