@@ -581,3 +581,5 @@ All 40 profiles ran on `3aa8055` with seed 937004, and 2,988,719 requests. Seven
 | `last_copy`, `holes` | Their known issues: 90 wrong answers, and 31 stalls |
 
 One of its rules demands less than the guarantees: a checkout whose outcome stays unknown excuses every later missing add.
+
+The three mends of the audit (`cd78718c`, `37691e19`, `29bae1f9`) were then read by a model that had not written them. Each still demands all that is promised.

@@ -44,16 +44,37 @@ Its bursts also flatter the nodes. A thread now gets 37,500.
 
 ## The slice with enough threads
 
-Not measured yet.
+The same machine and method, with eight threads and eight connections. This is the baseline for later gains.
+
+    trellis bench scenarios/slice.toml --scale 0.2 --trellis NODES --json
+
+| | Nodes of 3192f28e | Nodes of cb2989da |
+|---|---|---|
+| µs an operation | 46.6, 45.0, 46.4 | 45.0, 42.9, 44.3 |
+| Claim p99, ms | 177, 169, 201 | 175, 170, 171 |
+| Its worst ten seconds | 204, 171, 358 | 189, 173, 179 |
+| Edit p99 | 27, 12, 56 | 27, 12, 13 |
+| Read p99 | 23, 8.3, 52 | 24, 8.4, 9.9 |
+| Visible everywhere, p99 | 98, 148, 148 | 95, 121, 136 |
+| Remembered MB, from start to end | 515 to 693, 523 to 767, 507 to 708: **stalled** | 25 to 24, 25 to 25, 25 to 24 |
+| Cold loads for 100 calls | 4.5 | 4.1 |
+| The generator's µs a call | 15.1, 14.7, 15.3 | 14.7, 14.0, 14.5 |
+| Its lateness, p99 in ms | 1.6, 1.5, 1.8 | 1.6, 1.6, 1.6 |
+
+No call failed, there was no violation, and under 0.02% of the claims had a region unheard. In 3192f28e's third run the generator was up to 222 ms late in the first three seconds, which is in its waits.
+
+- **Neither build carries this scale.** Edits and reads miss their 10 and 5 ms in every run. Single seconds have an edit p99 of 30 to 130 ms while the generator is on time, so those stalls are the nodes'.
+- **The 4% is no speed work.** The likely cause is that collection runs. The changes of format 6 were not timed apart from that.
+- **Messages of 28 calls in place of 52 cost about 3 µs** at the nodes and 2.5 at the generator. So compare builds only under one generator.
 
 ## The roofline
 
-At scale 1, 32 cores give 26 µs for each of 1.22 million calls a second. The proxy takes about 1.3 of those. So with the generator at 12 µs the nodes must fall to 12, and nothing is left over.
+At scale 1, 32 cores give 26 µs for each of 1.22 million calls a second. The proxy takes about 1.3 of those. So with the generator at 14 µs the nodes must fall to 10, and nothing is left over.
 
 | µs a call | Now | Floor | What the floor is |
 |---|---|---|---|
-| Nodes | 41 | about 6, estimated | 2.1 for I/O and copying in a prototype, 2 for merging and collecting at five replicas, and the rest for tokens and steps |
-| Generator | 12 | about 3.5, estimated | A gRPC prototype with views and 52 calls in a message took 2.7, without a ledger |
+| Nodes | 44 | about 6, estimated | 2.1 for I/O and copying in a prototype, 2 for merging and collecting at five replicas, and the rest for tokens and steps |
+| Generator | 14 | about 3.5, estimated | A gRPC prototype with views and 52 calls in a message took 2.7, without a ledger |
 
 Memory is not the limit: a prefetched 512 bytes cost 65 ns.
 
@@ -84,7 +105,8 @@ From format 6 no decrease takes from an increase that it did not see. That only 
   A rescued session that goes on editing behind the cut then needs both sides, so 80 reads failed in that run.
   The first ledger then objected wrongly to one item, in 1,200 rescues: it expected a rescue to bring along others' edits that the session had only from a `stale_token`. `trellis check` already knew that it does not. Since then, six runs with 7,084 rescued calls had no violation, three of them on the nodes of 3192f28e.
 - **Failures by cause.** Leaving out every `session_unreachable` would excuse a node that is merely late. In that run the faults and the lists' edits explained 83 of 84 failures. What they cannot explain counts against the store.
-- **`peak-failure` at scale 0.05**, on a tenth of its lists, had no violation. But the machine was so starved that three calls in four were never sent. All 22 reads that got `behind` were explained.
+- **`peak-failure` at scale 0.05** ran once on the quiet machine, at cb2989da, with no violation. The faults explained all 156 `behind`, and 6 calls ended as `unknown`. No claim failed; their p99 was 274 ms, and 496 in the worst ten seconds.
+  On a starved machine it had never got past loading its lists.
 - **Cores.** A restarted node inherited the generator's core. Nodes are now confined before each start, so they also size their threads for the cores that they have.
 
 ## Old lists
