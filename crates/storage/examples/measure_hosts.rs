@@ -40,7 +40,7 @@ fn main() -> anyhow::Result<()> {
     let (shards, cache_mib) = (number(4, 1024.0)? as u32, number(5, 4096.0)? as usize);
     let beat = Duration::from_millis(number(6, 2.0)? as u64);
 
-    let nodes = (0..5).map(|node| Node::start(Path::new(path), node, shards, cache_mib << 20));
+    let nodes = (0..5).map(|node| Node::start(Path::new(path), node, shards, cache_mib << 20, scale));
     let mut cluster = Cluster {
         nodes: nodes.collect::<anyhow::Result<_>>()?,
         now: Duration::ZERO,
@@ -110,11 +110,12 @@ struct Node {
 }
 
 impl Node {
-    fn start(path: &Path, node: u16, shards: u32, cache_bytes: usize) -> anyhow::Result<Self> {
+    fn start(path: &Path, node: u16, shards: u32, cache_bytes: usize, scale: f64) -> anyhow::Result<Self> {
         let identity = Identity { cluster: "measure".into(), node: node.to_string() };
         let folder = DataFolder::open(&path.join(&identity.node), &identity)?;
         let store = folder.open_store(StoreOptions { memory_bytes: 256 << 20 })?;
         store.defer_rewrites();
+        let usual_scrub = Limits::default().scrub_bytes_per_second;
         let settings = Settings {
             node: NodeId(node),
             index: 0,
@@ -127,7 +128,11 @@ impl Node {
             cache_bytes,
             checkpoint_every: Duration::from_secs(30),
             outcome_life: Duration::from_secs(3600),
-            limits: Limits::default(),
+            // A small run would otherwise do little but scrub.
+            limits: Limits {
+                scrub_bytes_per_second: (usual_scrub as f64 * scale) as u64,
+                ..Limits::default()
+            },
         };
         let mut host = Host::new(settings.clone(), clock(Duration::ZERO));
         place(&mut host, shards);
