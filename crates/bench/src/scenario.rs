@@ -112,6 +112,9 @@ pub struct Generator {
     // comparable. Turn it on to reach a high rate on one machine, as slice.toml does. See journal/yardstick.md.
     /// Each thread sends for one region only.
     pub by_region: bool,
+    /// The client decodes each read's list, as for any caller. For comparison only.
+    #[serde(default)]
+    pub decodes_in_client: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -31,6 +31,7 @@ pub mod edit;
 mod error;
 mod fallback;
 mod health;
+mod lean;
 mod link;
 mod operation;
 mod options;

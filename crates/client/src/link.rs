@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use prost::bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio_stream::StreamExt;
@@ -17,6 +18,7 @@ use crate::carrier::{Carrier, Consignment, Destination, divert};
 use crate::dial::{Channel, dial_counting};
 use crate::discovery::map_at;
 use crate::health::Health;
+use crate::lean;
 use crate::ramp::Ramp;
 use crate::received::Received;
 
@@ -27,7 +29,7 @@ const DIAL_PAUSE: Duration = Duration::from_millis(250);
 const MIN_PROGRESS_BYTES: usize = 8 << 10;
 const QUEUED_BATCHES: usize = 64;
 /// A batch of answers may hold several lists of 50,000 items.
-const MAX_ANSWER_BYTES: usize = 256 << 20;
+pub(crate) const MAX_ANSWER_BYTES: usize = 256 << 20;
 
 pub(crate) enum Event {
     Link { link: usize, dial: u32, news: News },
@@ -37,7 +39,8 @@ pub(crate) enum Event {
 
 pub(crate) enum News {
     Connected(Stream),
-    Answers(Vec<Response>),
+    /// Each with its list, if that was left encoded.
+    Answers(Vec<(Response, Option<Bytes>)>),
     /// `foreign` is the map of the other cluster that the node belongs to, if that is why.
     Broken {
         status: Status,
@@ -146,6 +149,7 @@ impl Link {
         access: Access,
         cluster: String,
         carrier: Option<Carrier>,
+        is_lean: bool,
         events: mpsc::Sender<Event>,
     ) {
         self.close();
@@ -164,7 +168,7 @@ impl Link {
                 drop(events.send(Event::Link { link, dial, news }).await)
             };
             let is_all_on_stream = carrier.is_none();
-            let Err(status) = relay(&to, carrier, received, &tell).await;
+            let Err(status) = relay(&to, carrier, is_lean, received, &tell).await;
             let is_refusal = trellis_api::Error::from(status.clone()).code() == ErrorCode::NoReplica;
             let is_ours = has_answered.load(Relaxed);
             // A link that has answered gets calls until it is reported broken, so that must wait for no question.
@@ -218,6 +222,7 @@ pub(crate) fn lists_client(channel: Channel) -> ListsClient<Channel> {
 async fn relay<F: Future<Output = ()>>(
     to: &Destination,
     carrier: Option<Carrier>,
+    is_lean: bool,
     received: Received,
     tell: impl Fn(News) -> F,
 ) -> Result<std::convert::Infallible, Status> {
@@ -225,12 +230,23 @@ async fn relay<F: Future<Output = ()>>(
     let (batches, outgoing) = mpsc::channel(QUEUED_BATCHES);
     tell(News::Connected(Stream { channel: channel.clone(), batches })).await;
     let outgoing = ReceiverStream::new(outgoing);
+    if is_lean && carrier.is_none() {
+        let mut answers = lean::open(channel, outgoing).await?;
+        while let Some(batch) = answers.message().await? {
+            let mut decoded = Vec::with_capacity(batch.responses.len());
+            for response in batch.responses {
+                decoded.push(lean::decode(response)?);
+            }
+            tell(News::Answers(decoded)).await;
+        }
+        return Err(Status::unavailable("the node closed the stream"));
+    }
     let Some(carrier) = carrier else { return stream(channel, outgoing, &tell).await };
     let ((diverted, calls), (answers, mut carried)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let pass_on = async {
         let mut batch = Vec::new();
         while carried.recv_many(&mut batch, usize::MAX).await > 0 {
-            tell(News::Answers(std::mem::take(&mut batch))).await;
+            tell(News::Answers(batch.drain(..).map(|it| (it, None)).collect())).await;
         }
     };
     let carry = async { tokio::join!(carrier(Consignment { to: to.clone(), calls, answers }), pass_on).0 };
@@ -247,7 +263,7 @@ async fn stream<F: Future<Output = ()>>(
 ) -> Result<std::convert::Infallible, Status> {
     let mut answers = lists_client(channel).pipeline(outgoing).await?.into_inner();
     while let Some(batch) = answers.message().await? {
-        tell(News::Answers(batch.responses)).await;
+        tell(News::Answers(batch.responses.into_iter().map(|it| (it, None)).collect())).await;
     }
     Err(Status::unavailable("the node closed the stream"))
 }

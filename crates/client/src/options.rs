@@ -33,6 +33,11 @@ pub struct Options {
     // journal/lean-door.md.
     #[doc(hidden)]
     pub carrier: Option<crate::Carrier>,
+    // Saves most of the allocations of a read. Off, since a caller wants its list; only the benchmark sets it. See
+    // journal/yardstick.md.
+    /// For a pipeline with no observer and no carrier: a read's list comes as `Finished::encoded_list`.
+    #[doc(hidden)]
+    pub leaves_lists_encoded: bool,
 }
 
 impl Default for Options {
@@ -46,6 +51,7 @@ impl Default for Options {
             max_in_flight: 1 << 16,
             observer: None,
             carrier: None,
+            leaves_lists_encoded: false,
         }
     }
 }

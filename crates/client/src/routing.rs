@@ -52,6 +52,7 @@ pub(crate) struct Router {
     home: Option<String>,
     pub access: Access,
     carrier: Option<crate::Carrier>,
+    is_lean: bool,
     pub events: mpsc::Sender<Event>,
 }
 
@@ -70,6 +71,7 @@ impl Router {
             home,
             access,
             carrier,
+            is_lean: options.leaves_lists_encoded && options.observer.is_none(),
             events,
         };
         router.adopt(map);
@@ -200,7 +202,14 @@ impl Router {
 
     pub fn redial(&mut self, link: usize) {
         let (access, cluster) = (self.access.clone(), self.map.cluster.clone());
-        self.links[link].redial(link, access, cluster, self.carrier.clone(), self.events.clone());
+        self.links[link].redial(
+            link,
+            access,
+            cluster,
+            self.carrier.clone(),
+            self.is_lean,
+            self.events.clone(),
+        );
     }
 
     fn open(&mut self, link: usize) {

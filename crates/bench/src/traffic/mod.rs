@@ -13,6 +13,7 @@ mod races;
 mod rescue;
 mod shoppers;
 mod sources;
+mod spare_list;
 mod stranded;
 
 use std::time::{Duration, Instant};
@@ -26,7 +27,7 @@ use slab::Slab;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Verdict, shard_of};
-use trellis_client::{CallExt, Finished, Pipeline, Route, Sent, Submission};
+use trellis_client::{CallExt, Finished, Options, Pipeline, Route, Sent, Submission};
 
 use crate::ledger::{Intent, Ticket};
 use crate::plan::{CALL_DEADLINE, Plan, sleep_until};
@@ -40,6 +41,7 @@ use messages::Messages;
 use races::Races;
 pub use races::{RaceResult, judge_races};
 use shoppers::Shoppers;
+use spare_list::SpareList;
 use stranded::{Stage, Stranded};
 
 /// A thread that is behind still reads its answers after this many calls.
@@ -119,6 +121,7 @@ struct Traffic<'a> {
     overlaps: Vec<u8>,
     shoppers: Shoppers<'a>,
     races: Races<'a>,
+    spare_list: SpareList,
     can_rescue: bool,
     stranded: Slab<Stranded>,
     books: Books,
@@ -145,14 +148,20 @@ pub async fn drive(scene: &Scene<'_>, thread: Thread) -> Result<Driven> {
     arrivals.advance();
     let (start, end) = (timing.start, timing.end - timing.start);
     let shoppers = Shoppers::new(plan, thread, rng);
+    let options = Options {
+        carrier: plan.wires.carrier(thread.part.of),
+        leaves_lists_encoded: !plan.scenario.generator.decodes_in_client,
+        ..plan.recorded()
+    };
     let traffic = Traffic {
+        spare_list: SpareList::default(),
         scene,
         can_rescue: plan.scenario.can_rescue(),
         stranded: Slab::new(),
         plan,
         start,
         end,
-        pipeline: plan.connect_by(plan.wires.carrier(thread.part.of)).await?,
+        pipeline: plan.connect_with(options).await?,
         routes: plan.routes(if plan.scenario.sessions.stay_in_region { Route::Region } else { Route::Near }),
         overlaps: crate::cast::overlaps(scene),
         session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,
@@ -254,9 +263,21 @@ impl Traffic<'_> {
     }
 
     fn settle(&mut self, finished: Finished<UnderWay>, now: Duration) {
-        let Some(finished) = self.see_through(finished) else { return };
+        let Some(mut finished) = self.see_through(finished) else { return };
+        let encoded = finished.encoded_list.take();
+        if let (Some(bytes), Ok(Answer::Shown(shown))) = (&encoded, &mut finished.result) {
+            // The ledger objects to a read without a list.
+            shown.list = self.spare_list.decode(bytes);
+        }
         self.books.enter(self.plan, &finished, self.start + now);
         self.count(&finished, now);
+        if let (Some(_), Ok(Answer::Shown(trellis_api::Shown { list: Some(list), .. }))) =
+            (&encoded, &mut finished.result)
+        {
+            let position = list.position;
+            self.spare_list
+                .take_back(std::mem::replace(list, trellis_api::List { position, ..Default::default() }));
+        }
         let UnderWay { ticket, caller, .. } = finished.context;
         match (caller, &finished.result) {
             (Caller::Session { slot, sent }, Ok(_)) => self.shoppers.answered(slot, sent, finished, now),

@@ -274,6 +274,7 @@ impl<T> Pipeline<T> {
                     repeated,
                     refreshed_by,
                     node,
+                    encoded_list: None,
                     trail,
                 });
             }
@@ -433,6 +434,7 @@ impl<T> Pipeline<T> {
             repeated: in_doubt,
             refreshed_by: None,
             node: None,
+            encoded_list: None,
             trail,
         });
     }

@@ -59,6 +59,9 @@ pub struct Finished<T> {
     pub refreshed_by: Option<Arc<Member>>,
     /// The node that gave the answer, if the result is one.
     pub node: Option<Arc<Member>>,
+    /// See `Options::leaves_lists_encoded`.
+    #[doc(hidden)]
+    pub encoded_list: Option<prost::bytes::Bytes>,
     pub(crate) trail: Trail,
 }
 
@@ -336,7 +339,7 @@ impl<T> Pipeline<T> {
                 link.health.heard();
                 link.received.reset();
                 link.foreign = None;
-                for response in responses {
+                for (response, list) in responses {
                     if response.tag == PING_TAG {
                         let link = &mut self.router.links[index];
                         link.ramp.note_ping(response.catching_up);
@@ -347,7 +350,11 @@ impl<T> Pipeline<T> {
                         }
                     } else if let Some(key) = key_of(&self.pending, response.tag) {
                         let answer = response.answer.unwrap_or_else(|| unknown("the answer was empty"));
+                        let ended = self.finished.len();
                         self.end_attempt(key, answer, now);
+                        if let Some(finished) = self.finished.get_mut(ended).filter(|it| it.result.is_ok()) {
+                            finished.encoded_list = list;
+                        }
                     }
                 }
             }
