@@ -44,11 +44,18 @@ pub(super) struct Passed {
 
 impl Passed {
     /// A collection of format 5 raises no watermark, which would also cover ids that are yet to come.
-    pub fn of(&Row { age, id, is_listed, binding, kind, .. }: &Row, is_of_format_5: bool) -> Option<Self> {
+    /// One of format 6 raises none for the ids that nodes made either, since that cannot tell a removed add from a late one.
+    pub fn of(
+        &Row { age, id, is_listed, binding, kind, .. }: &Row,
+        is_of_format_5: bool,
+        is_of_format_6: bool,
+    ) -> Option<Self> {
         let is_listed = is_listed || is_of_format_5 && age.millis() > Some(0);
         let age = match age {
             // Its first copy may yet come from a disk that was given up.
-            Age::DatedByANode(millis) if binding.notes().contains(Notes::REPEATS_A_NODES_ID) => {
+            Age::DatedByANode(millis)
+                if is_of_format_6 || binding.notes().contains(Notes::REPEATS_A_NODES_ID) =>
+            {
                 Age::Dated(millis)
             }
             age => age,

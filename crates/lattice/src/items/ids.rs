@@ -2,7 +2,7 @@
 //!
 //! An id with a writer is kept whole, so its repeat is acknowledged. Any other is kept as its time and 16 bits, so its
 //! repeat is refused, also if that has gained a writer. An id that is not here never counted, however old it is.
-//! An id that a node made is never a late first copy, so one watermark does for all those.
+//! Before format 6, one watermark stands for all the ids that nodes made. It still holds, and rises no more.
 //!
 //! For room, the oldest whole ids are cut down to 16 bits too. After 30 days, or behind a million later ones, an id leaves
 //! only its time, and such times melt into a few stretches. Any id from those is refused.
