@@ -82,3 +82,12 @@ That adds up to 20 or 21 minutes. **It is a model: the phases had not been run t
 
 **The fast check.** `scripts/check` builds in three ways. `--fast` builds only the `sweep` profile, and only the test targets that are named.
 After a change to a constant in `replica`, 18 stories and the seeds took 56 s on three cores of that busy machine.
+
+## Measured
+
+On 32 cores, with two small builds beside it, a whole run took 26 minutes: 36 s to install, 422 to build, 544 for the cases, 374 for the clusters and 160 for the calm cases. The model was 130 s short on the builds, and 120 on the clusters.
+
+**The scenario of tombstones failed in both runs in which it began with the cases.** Its nodes shed the churn, and edits waited a second. It shares one session with the other suites, so it starved as the table above foresaw for the end-to-end tests.
+With the same binary and no cases beside it, it passed in 325 s. It now has a phase of its own, which brings a run to about 31 minutes, so **the target of 20 is missed**.
+
+Not tried: giving it a session of its own, or letting it go on beside the cases once its churn has ended. Either would win back five minutes.
