@@ -37,6 +37,9 @@ With the third option the same flush had no failure.
 
 **A resend was acknowledged without the copy that it needed,** [as a search had found](sums-and-checkouts-in-a-flow.md). It is now refused.
 
+**A resend whose id is collected is still acknowledged with no new copy, and its item is not put in doubt.** An old row that every replica has raises none.
+So an earlier add that the first copy knew only by its lost dot shows in full, in formats 5 and 6. `known_issue_a_collected_edit` has it. It is open.
+
 **The test of a thousand incarnations ran for minutes.** Its edits had ids of one millisecond, and a list with many retirements marks each id by its time and 16 bits.
 With ids of different times it takes 4 s, and 3 KB beside 3 bytes for each id.
 
