@@ -27,16 +27,22 @@ Keeping the old way for that time would have kept both wrong answers and all the
 
 After `stale_token` a caller reads and repeats its call, and a library gave that the newer token. If `set 9` has named `set 2` meanwhile, each has then seen the other, and the item vanishes.
 
-- **A node** that has the later edit binds the earlier one's removal to nothing, in just the places where both reach. A copy under its first token keeps its sight, since the later edit may have seen less.
-- **A node that lacks the later edit cannot know.** So the library keeps the first copy for good, and reports `token_too_old` where that stays stale. `replays-10` has this history.
+- **The count** makes such a removal *void*: it takes nothing, if it has seen an edit that awaits it and both reach what it leaves. A copy under its first token keeps its sight, since the later edit may have seen less.
+  A long item is counted anew when the later edit comes second. A collection takes a void removal's sight away, since the later edit may be dropped first.
+- **The library** keeps the first copy for good, and reports `token_too_old` where that stays stale. `replays-10` has this history.
 
 | Weighed | Set aside because |
 |---|---|
+| The node that takes the repeat binds it to nothing | It was the first guard. A node that lacks the later edit cannot know, so a repeat from another process made the item vanish |
+| A removal only spares the edit that awaits it | It would still take what followed that edit. With a third `set` that names neither, the item vanishes again |
 | The library gives the new decision a new id by itself | A late copy of a batch would count its adds a second time, under what the caller takes for one id |
 | Guard every named id | In `callers-03` an add names the `set`. With an empty sight that `set` would count beside the milk that it should replace. Without a new token it could never be settled |
 | Leave the code at `stale_token` | A caller who reads and repeats, as it is told to, would do so for ever |
 
-A program that repeats such an id in another process, without the error's token, at a node that lacks the later edit, is beyond both guards.
+With plain `after` a sound node has the earlier edit, so its tokens name it, and a node that lacks it refuses the repeat.
+But an unverified disk awaits an old id unasked. There the item vanishes in format 5 too, which is frozen. In format 6 such rows void a repeat like the others.
+
+Left: what a void removal has taken stays gone if a collection or an erase passes it before the later edit is agreed. The rule does not look across an erase.
 
 ## The bound
 

@@ -3,7 +3,7 @@
 use trellis_lattice::list::{Edit, Operation};
 use trellis_lattice::{Cut, EditRequest, Rejected, Token};
 
-use crate::replica::{Entry, Replica, id, sealed};
+use crate::replica::{Entry, FORMATS, Replica, id, sealed};
 
 const REMOVE: Edit = Edit::Remove { item: "milk" };
 
@@ -84,6 +84,77 @@ fn an_awaited_edit_that_has_seen_its_replacement_takes_nothing() {
             }
         }
     }
+}
+
+/// West has `later`, which awaits `earlier`, and then an add of 1. East has neither, and takes `earlier` under a token of west.
+fn repeated_at_a_node_that_lacks(later: Edit, earlier: &[Edit], padding: usize) -> (Replica, Replica) {
+    let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+    (0..padding).for_each(|_| _ = west.plain(add(1)));
+    east.merge(&west);
+    send(&mut west, &awaiting(2, later)).unwrap();
+    west.plain(add(1));
+    east.submit(&sealed(1, earlier), &west.read(Token::default()).unwrap()).unwrap();
+    (west, east)
+}
+
+#[test]
+fn an_awaited_edit_takes_nothing_though_its_node_lacks_the_replacement() {
+    for padding in [0, 600] {
+        for (later, due) in [(set(9), 10), (REMOVE, 1)] {
+            for earlier in [&[set(2)][..], &[REMOVE, add(2)]] {
+                let (mut west, mut east) = repeated_at_a_node_that_lacks(later, earlier, padding);
+                west.merge(&east);
+                east.merge(&west);
+                for mut list in [west, east] {
+                    assert_eq!(list.shown().quantity("milk"), due, "{earlier:?}, then {later:?}");
+                    list.reload();
+                    assert_eq!(list.shown().quantity("milk"), due);
+                    (0..3).for_each(|_| collect_on(&mut list, 0));
+                    assert_eq!(list.shown().quantity("milk"), due);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_awaited_edit_takes_nothing_after_a_collection_that_it_outlasts() {
+    for padding in [0, 600] {
+        let [mut west, mut east, mut north] = [1, 2, 3].map(Replica::list_of_format_6);
+        (0..padding).for_each(|_| _ = west.plain(add(1)));
+        send(&mut west, &awaiting(2, set(9))).unwrap();
+        north.merge(&west);
+        // The repeat waits for this add, and so is kept when its replacement has no more need to name it.
+        north.plain(add(1));
+        east.submit(&sealed(1, &[set(2)]), &north.read(Token::default()).unwrap()).unwrap();
+        west.merge(&east);
+        (0..3).for_each(|_| collect_on(&mut west, 0));
+        assert_eq!(west.shown().quantity("milk"), 9);
+        west.merge(&north);
+        assert_eq!(west.shown().quantity("milk"), 10);
+    }
+}
+
+#[test]
+fn with_plain_after_a_token_names_the_earlier_edit_and_its_repeat_is_refused() {
+    for new in FORMATS {
+        let (mut west, mut east) = (new(1), new(2));
+        send(&mut west, &sealed(1, &[set(2)])).unwrap();
+        send(&mut west, &EditRequest { await_after: false, ..awaiting(2, set(9)) }).unwrap();
+        let repeat = east.submit(&sealed(1, &[set(2)]), &west.read(Token::default()).unwrap());
+        assert_eq!(repeat.map(drop), Err(Rejected::LacksFirstCopy));
+    }
+}
+
+#[test]
+fn an_edit_that_an_unverified_disk_awaits_unasked_takes_nothing_either() {
+    let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+    (west.is_unverified, west.old_ids_before) = (true, 2);
+    send(&mut west, &EditRequest { await_after: false, ..awaiting(2, set(9)) }).unwrap();
+    collect_on(&mut west, 1000);
+    east.submit(&sealed(1, &[set(2)]), &west.read(Token::default()).unwrap()).unwrap();
+    west.merge(&east);
+    assert_eq!(west.shown().quantity("milk"), 9);
 }
 
 #[test]
