@@ -25,11 +25,13 @@ Under an earlier epoch, reads, new ordered operations and edits that take someth
 | The epoch as one number, the sum of both parts | If a second loss takes the lineage, the sum can fall. It is a pair now, compared in order |
 | The shard's part from the horizon of ids, which format 5 stores too | After a loss in format 5, finalising would have ended every session, since their tokens have no epoch. Now only a loss in format 6 raises either part, and no reader needs to know the format |
 | Delete the skipped retirements and their checks, 123 lines | Format 5 needs them, and so does a loss that was accepted in it, for good. They also cover a replica that has heard the word and has yet to get the new lineage. They are in `recovery/lost_retirements.rs` |
-| Count lineages | A second loss that takes every trace of the first uses its number again. A lineage is now a minute of the clock, or one more than the last that is known |
-| Date lineages by the second | A turn has 24 bits for it. Minutes last 31 years, and then it counts on |
+| Count lineages | A second loss that takes every trace of the first uses its number again. A lineage is now a second of the clock, or one more than the last that is known |
+| Date lineages by the minute, in the 24 bits that a turn had for them | Two losses within one minute shared a number. Dated lineages now have 30 bits, which last 33 years |
+| Wait for the next minute | It would slow every acceptance |
 | `behind` for a later epoch than the replica's | If a second loss has taken that epoch, it never ends. It is `session_lost` once every peer has answered, and each side knows that the other has the same record of losses. A peer that has just taken the word may answer before its record arrives |
 
-**Left.** Two losses of one list within the same minute of the clock, of which the second takes every trace of the first, still share a number. The manual has the operator wait a minute before each.
+**Left.** Two lineages share a number only if the clock shows the same second at both: a checkpoint, a claim, a second loss and its acceptance would have to fit in it, or the clocks fall back to just then.
+The price is that a dated lineage has 2^34 turns, over a year of 500 a second on one list. It then counts on into the next, which ends its sessions once. No test goes that far.
 
 ## Ids
 

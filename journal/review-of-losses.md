@@ -15,7 +15,7 @@ A row stays in the README if a client gets a wrong answer that the fault model d
 | Edits are called lost though none is, in two ways | Cautious reports | Exit 3 means lost or unproven |
 | A removed item comes back from an old disk | A bug | It also does in format 6, if the add was collected before. That now has a test |
 | A lost claim runs again after the clocks have fallen back | A bug, newly listed | A story shows it, with clocks that were 200 s ahead |
-| Two losses within one minute share a lineage | A bug, newly listed | A unit test shows it. To wait for the next minute would end it, but slow every acceptance |
+| Two losses within one minute share a lineage | A bug, since fixed | A lineage is now [a second of the clock](epochs.md#tokens) |
 
 ## The checks
 

@@ -9,28 +9,27 @@ use trellis_format::FORMAT_6;
 use trellis_lattice::{Epoch, Object};
 
 use super::given_up::present_millis;
-use super::lineage::{MAX_TURN, lineage_of};
+use super::lineage::{FIRST_DATED_LINEAGE, MAX_TURN, lineage_of};
 use crate::host::context::Context;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
 use crate::replication::progress::PeersLosses;
 use crate::{Frontier, Token};
 
-/// Earlier formats count lineages from 1, and their tokens have no epoch.
-const FIRST_DATED_LINEAGE: u64 = 1 << 10;
-/// So many minutes are over 31 years. Whatever the clocks say, this leaves room to count on.
+/// So many seconds are over 33 years. Whatever the clocks say, this leaves room to count on.
 const LAST_DATED_LINEAGE: u64 = lineage_of(MAX_TURN) - (1 << 15);
 /// The start of 2026.
-const FIRST_UNIX_MINUTE: u64 = 29_453_760;
+const FIRST_UNIX_SECOND: u64 = 1_767_225_600;
 
+/// The tokens of earlier formats have no epoch.
 pub(super) fn begins_an_epoch(lineage: u64) -> bool {
     lineage >= FIRST_DATED_LINEAGE
 }
 
 /// For an object that loses turns now, and of which no later lineage than `last` is known.
 pub(super) fn next_lineage(cx: &Context, last: u64) -> u64 {
-    let minutes = (present_millis(cx) / 60_000).saturating_sub(FIRST_UNIX_MINUTE);
-    let dated = (FIRST_DATED_LINEAGE + minutes).min(LAST_DATED_LINEAGE);
+    let seconds = (present_millis(cx) / 1000).saturating_sub(FIRST_UNIX_SECOND);
+    let dated = (FIRST_DATED_LINEAGE + seconds).min(LAST_DATED_LINEAGE);
     if cx.format() >= FORMAT_6 { dated.max(last + 1) } else { last + 1 }
 }
 
@@ -147,14 +146,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the session is not told")]
-    fn known_issue_a_second_loss_within_the_same_minute_begins_a_later_epoch() {
-        let (first, second) = (&mut rig(FORMAT_6), &mut rig(FORMAT_6));
-        first.visit().begin_lineage(0, 0);
-        second.cx.clock.wall_micros += 59_000_000;
-        second.visit().begin_lineage(0, 0);
-        let token = read(first, Token::default());
-        assert!(second.visit().is_of_an_earlier_epoch(&token), "the session is not told");
+    fn a_second_loss_within_the_same_minute_begins_a_later_epoch() {
+        for seconds in [1, 59] {
+            let (first, second) = (&mut rig(FORMAT_6), &mut rig(FORMAT_6));
+            first.visit().begin_lineage(0, 0);
+            second.cx.clock.wall_micros += seconds * 1_000_000;
+            second.visit().begin_lineage(0, 0);
+            let token = read(first, Token::default());
+            assert!(second.visit().is_of_an_earlier_epoch(&token), "the session is not told");
+        }
     }
 
     #[test]

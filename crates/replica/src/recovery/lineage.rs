@@ -25,9 +25,23 @@ const TURNS_PER_LINEAGE: u64 = 1 << 40;
 /// No sound peer names a later one, and counting on from here cannot overflow.
 pub const MAX_TURN: u64 = u64::MAX - (TURNS_PER_LINEAGE << 15);
 
+/// Earlier formats count lineages from 1, and never come this far. From here on there is one for each second of the clock.
+const FIRST_DATED_TURN: u64 = TURNS_PER_LINEAGE << 10;
+/// At 500 turns a second, an object would take over a year for so many. It would then count on into the next lineage.
+const TURNS_PER_DATED_LINEAGE: u64 = 1 << 34;
+pub(super) const FIRST_DATED_LINEAGE: u64 = lineage_of(FIRST_DATED_TURN);
+
 /// It [rises](next_lineage) whenever the object loses turns. Only within a lineage does each turn follow from the last.
 pub const fn lineage_of(turn: u64) -> u64 {
-    turn / TURNS_PER_LINEAGE
+    turn / if turn < FIRST_DATED_TURN { TURNS_PER_LINEAGE } else { TURNS_PER_DATED_LINEAGE }
+}
+
+const fn turns_in(lineage: u64) -> u64 {
+    if lineage < FIRST_DATED_LINEAGE { TURNS_PER_LINEAGE } else { TURNS_PER_DATED_LINEAGE }
+}
+
+const fn lowest_turn_of(lineage: u64) -> u64 {
+    lineage * turns_in(lineage)
 }
 
 /// A lineage that this replica has begun since it started.
@@ -55,8 +69,9 @@ impl<O: Object> Visit<'_, O> {
         let lost_ids = IdTimes::of(0..self.lost_ids_before());
         let head = &mut self.slot.head;
         head.expired.join(&lost_ids);
-        let turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
-        head.turn = next_lineage(self.cx, lineage_of(turn)) * TURNS_PER_LINEAGE + turn % TURNS_PER_LINEAGE;
+        let turn = head.turn.max(lowest_turn_of(lineage_of(named)));
+        let lineage = next_lineage(self.cx, lineage_of(turn));
+        head.turn = lowest_turn_of(lineage) + turn % turns_in(lineage);
         head.lineage_position = parted_at;
         self.slot.changed = true;
         let (first_turn, at) = (head.turn, self.cx.now());
@@ -76,7 +91,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn lasting_turn(&self) -> u64 {
         let turn = self.slot.head.turn;
         let is_first = || self.replica.damage.lineages_begun[&self.slot.key].first_turn == turn;
-        if self.has_unstored_lineage() && is_first() { lineage_of(turn) * TURNS_PER_LINEAGE } else { turn }
+        if self.has_unstored_lineage() && is_first() { lowest_turn_of(lineage_of(turn)) } else { turn }
     }
 
     /// All that the object has merged, at its [lasting turn](Self::lasting_turn).
