@@ -36,4 +36,18 @@ The shard's epoch is in its record of losses, which peers send a round of progre
 
 A first fix waited only while the node was refilling or unverified, and the story still failed: both had ended. Now a token with a turn waits from when a peer in reach has spoken of another record, until one has come.
 That happens once after a start, and only in a shard that has had a loss. `a_session_is_told_that_its_claim_was_given_up_at_a_node_that_is_refilling` shows it.
-An old disk that answers before any peer's progress has reached it is not covered, nor is one behind a cut.
+
+## So did an old disk behind a cut
+
+That wait ends with the peers' reach. An old disk fetched the list for another reader, was cut off before the record came, and showed Ann "bob has milk", not even as `unverified`.
+It is a wrong answer: one disk was old, and the node had just spoken with peers that knew.
+
+Now every answer to a fetch names its shard's epoch, and the asker takes that before the list. It costs nothing in a shard that has had no loss. `an_old_disk_that_is_cut_off_after_a_fetch` shows it.
+An old disk that reaches nobody has only the history from before the loss, and cannot know of it.
+
+Not covered: Raft's entries name no epoch, though no story got a wrong answer by those alone. And the epoch is stored by the next checkpoint, so a crash before that, behind a cut, may keep the list without it.
+
+## The clocks that fell back
+
+The bar could reach to the latest time that a surviving disk has believed. Reasoned only: that would pass the story, but not end the bug.
+The lost claim may be from any time that the clocks showed, and its repeat at that time looks like a new id. Only closing the list for all that time would refuse it.

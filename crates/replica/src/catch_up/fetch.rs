@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_format::FORMAT_5;
+use trellis_format::{FORMAT_5, FORMAT_6};
 use trellis_lattice::{Key, Malformed, Object, Origin, Point, Seen};
 use trellis_mesh::{Lane, NodeId};
 
@@ -86,21 +86,40 @@ pub struct Caveats {
     pub waiting_origins: Vec<Origin>,
     /// It [may have edits in a job](Visit::may_have_edits_in_a_job), of any origin.
     pub has_pending: bool,
+    #[serde(deserialize_with = "wire::unless_ended", skip_serializing_if = "LaterCaveats::is_empty")]
+    pub later: LaterCaveats,
+}
+
+/// What format 4 does not have. The answer ends after the last of them that says anything.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LaterCaveats {
     /// Since format 5. The nodes that are about to take a seat, by its map. They may have edits that no seat has.
-    #[serde(deserialize_with = "wire::unless_ended", skip_serializing_if = "Vec::is_empty")]
     pub successors: Vec<NodeId>,
+    /// Since format 6. Its shard's part of the [epoch](crate::recovery::epochs), if that is not the first.
+    #[serde(deserialize_with = "wire::unless_ended", skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u64>,
+}
+
+impl LaterCaveats {
+    fn is_empty(&self) -> bool {
+        self.successors.is_empty() && self.epoch.is_none()
+    }
 }
 
 impl fmt::Debug for Caveats {
     /// An answer of format 4 must read as it does in that format's fixtures.
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Self { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, successors } = self;
+        let Self { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, later } = self;
+        let LaterCaveats { successors, epoch } = later;
         let mut caveats = out.debug_struct("Caveats");
         caveats.field("salvaging", salvaging).field("is_set_back", is_set_back);
         caveats.field("is_unverified", is_unverified).field("waiting_origins", waiting_origins);
         caveats.field("has_pending", has_pending);
         if !successors.is_empty() {
             caveats.field("successors", successors);
+        }
+        if let Some(epoch) = epoch {
+            caveats.field("epoch", epoch);
         }
         caveats.finish()
     }
@@ -353,8 +372,9 @@ impl<O: Object> Visit<'_, O> {
         let has_pending = self.may_have_edits_in_a_job()
             || self.replica.losses.epoch() > 0 && self.replica.may_differ_in_epoch_from(to);
         let successors = self.replica.tenancy.successors().filter(|_| self.cx.format() >= FORMAT_5).collect();
-        let caveats =
-            Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, successors };
+        let epoch = Some(self.replica.losses.epoch()).filter(|it| *it > 0 && self.cx.format() >= FORMAT_6);
+        let later = LaterCaveats { successors, epoch };
+        let caveats = Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, later };
         if is_backlog && fetched.body.object_bytes().is_some() {
             return self.answer_apart(Answer { peer: to, fetched, caveats }, fetch.lane);
         }
@@ -393,11 +413,10 @@ impl<O: Object> Visit<'_, O> {
         caveats: Caveats,
         copy: Option<MergedCopy>,
     ) {
-        let Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, successors } =
-            caveats;
+        let Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, later } = caveats;
         // A successor that this replica's map lacks is not asked, so the search is not over until the maps agree.
         let is_unknown = |node: &NodeId| !self.replica.tenancy.listeners().any(|it| it == *node);
-        let has_pending = has_pending || successors.iter().any(is_unknown);
+        let has_pending = has_pending || later.successors.iter().any(is_unknown);
         self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
         if let (true, Body::Whole { object, .. }) = (std::mem::take(&mut fetched.is_abridged), &fetched.body)
         {

@@ -10,6 +10,7 @@ use trellis_lattice::{Epoch, Object};
 
 use super::given_up::present_millis;
 use super::lineage::{FIRST_DATED_LINEAGE, MAX_TURN, lineage_of};
+use super::losses::Horizon;
 use crate::host::context::Context;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
@@ -44,6 +45,11 @@ impl Replica {
     #[inline]
     pub fn is_in_epoch_of(&self, turn: u64, token: &Token) -> bool {
         token.epoch().is_none_or(|it| it == self.epoch_at(turn))
+    }
+
+    /// From an answer to a fetch. Its object may have used a lost turn again, and can come before any word of that peer's losses.
+    pub fn note_peers_epoch(&mut self, cx: &mut Context, epoch: u64) {
+        self.note_given_up(cx, Horizon::Epoch, epoch);
     }
 
     /// The peers that have spoken of another record of losses, until the first has sent its own. That takes a round of progress.
@@ -97,7 +103,6 @@ mod tests {
 
     use super::*;
     use crate::Tenant;
-    use crate::recovery::losses::Horizon;
     use crate::rig::{ME, Rig};
 
     const NOW_MICROS: u64 = 1_800_000_000_000_000;
