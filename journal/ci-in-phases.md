@@ -91,3 +91,8 @@ On 32 cores, with two small builds beside it, a whole run took 26 minutes: 36 s 
 With the same binary and no cases beside it, it passed in 325 s. It now has a phase of its own, which brings a run to about 31 minutes, so **the target of 20 is missed**.
 
 Not tried: giving it a session of its own, or letting it go on beside the cases once its churn has ended. Either would win back five minutes.
+
+## A late report failed a run
+
+One run failed because a claim behind a cut named a third region as unheard. A region is named if its report is 30 ms late, which the contract allows, and nine clusters of debug builds share one disk.
+The harness already had a check for that: every answer must name the regions that are cut off, and some answer must name no other. Two tests still demanded both of a single answer. They now use that check.

@@ -72,7 +72,7 @@ fn a_reset_spares_what_is_added_across_a_cut_and_the_minority_takes_nothing() {
     visits.post(EAST, "take", &json!({"amount": 1})).expect_error("no_majority");
     let reset = visits.decide(WEST, "reset", json!({}));
     assert_eq!(reset.outcome(), json!({"taken": 5, "left": 0, "position": 1}));
-    expect_unheard("east", reset, || Counter::new(&cluster).decide(WEST, "reset", json!({})));
+    expect_unheard(&["east"], reset, || Counter::new(&cluster).decide(WEST, "reset", json!({})));
     cluster.heal();
     visits.settles_on(2, 1);
 }

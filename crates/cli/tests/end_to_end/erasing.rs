@@ -27,7 +27,8 @@ fn an_erase_takes_all_that_it_sees_and_a_returning_region_brings_back_only_what_
     stranger.add(EAST, "bread", 1);
     let erase = json!({"id": new_id()});
     let erased = list.decide(WEST, "erase", erase.clone());
-    assert_eq!((&erased["outcome"]["verdict"], &erased["unheard"]), (&json!("erased"), &json!(["east"])));
+    assert_eq!(erased["outcome"]["verdict"], "erased");
+    expect_unheard(&["east"], erased.clone(), || cluster.list().decide(WEST, "erase", json!({})));
     assert_eq!(erased["list"], json!({"items": {}, "claims": {}, "round": 2, "position": 3}));
     cluster.heal();
     cluster.restart(NORTH);

@@ -162,7 +162,7 @@ fn a_dead_node_is_replaced_and_its_edits_merge_when_it_returns() {
     let claim = |sync| json!({"item": "eggs", "shopper": "ann", "sync": sync});
     list.post(WEST_2, "claim", claim("all")).expect_error("not_all_heard");
     let won = list.post_patiently(NORTH, "claim", claim("reachable")).expect_ok();
-    expect_unheard("west", won, || list.claim(NORTH, "nothing", "ann"));
+    expect_unheard(&["west"], won, || list.claim(NORTH, "nothing", "ann"));
     command(&cluster, &format!("backup {}", tempfile::tempdir().unwrap().path().join("it").display()))
         .prints(3, "west");
     list.get(WEST_2, &format!("?token={token}")).expect_error("behind");

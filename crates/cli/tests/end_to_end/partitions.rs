@@ -31,7 +31,7 @@ fn a_minority_takes_edits_and_refuses_to_order_and_refused_means_never() {
     list.reaches(SOUTH, &json!({"eggs": 6, "milk": 1}));
     let won = list.claim(WEST, "milk", "ann");
     assert_eq!(won["outcome"]["verdict"], "won");
-    assert!([json!(["east", "south"]), json!(["south", "east"])].contains(&won["unheard"]), "{won:?}");
+    expect_unheard(&["south", "east"], won, || cluster.list().claim(WEST, "milk", "ann"));
 
     cluster.heal();
     assert_eq!(list.decide(EAST, "claim", claim("bob", "all"))["outcome"]["position"], 2);

@@ -30,6 +30,7 @@ const STATUSES: [(&str, u16); 18] = [
     ("disk_full", 507),
 ];
 
+#[derive(Clone)]
 pub struct Reply {
     pub status: u16,
     pub text: String,

@@ -44,14 +44,17 @@ pub fn when<T>(value: T, test: impl FnOnce(&T) -> bool) -> Result<T, T> {
     if test(&value) { Ok(value) } else { Err(value) }
 }
 
-/// Every answer must name this region. A node that stalls is named too, so only one answer need name no other.
+/// Every answer must name these regions. A node that stalls is named too, so only one answer need name no other.
 #[track_caller]
-pub fn expect_unheard(region: &str, first: Reply, mut another: impl FnMut() -> Reply) {
+pub fn expect_unheard(regions: &[&str], first: Reply, mut another: impl FnMut() -> Reply) {
     let mut first = Some(first);
     eventually("no other region is unheard", || {
         let unheard = first.take().unwrap_or_else(&mut another)["unheard"].as_array().unwrap().clone();
-        assert!(unheard.contains(&region.into()), "{unheard:?} lacks {region}");
-        when(unheard, |unheard| unheard.len() == 1)
+        assert!(
+            regions.iter().all(|&it| unheard.contains(&it.into())),
+            "{unheard:?} lacks one of {regions:?}"
+        );
+        when(unheard, |unheard| unheard.len() == regions.len())
     });
 }
 
