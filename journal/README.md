@@ -2,7 +2,27 @@
 
 One file for each key decision: the problem and how it showed, the options with their numbers, the choice, and the
 wrong guesses. Its figures are from the day of the decision; [performance](../docs/performance.md) has today's.
-Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) and [claims-without-holds](claims-without-holds.md). [Three earlier designs are gone](#designs-that-are-gone).
+
+## Where to start
+
+These twelve, in this order, explain most of the design.
+
+1. [protocol](protocol.md): a list is two points in one lattice, and an ordered operation moves the lower one.
+2. [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md): what an edit takes is fixed in its request, so a repeat means the same.
+3. [decreases-as-a-flow](decreases-as-a-flow.md): how a quantity is counted, whatever the order of arrival.
+4. [consensus](consensus.md): one Raft group for each shard, whose voters never change.
+5. [claims-without-holds](claims-without-holds.md): how a claim sees every region's edits in one round trip.
+6. [collection](collection.md): how a list forgets its past.
+7. [catching-up](catching-up.md): one path for a heal, a restart, an empty disk and a move.
+8. [storage](storage.md): the log and the store.
+9. [two-old-disks](two-old-disks.md): why every start is treated as if the disk were an old one.
+10. [quic](quic.md): the transport between regions.
+11. [simulation](simulation.md): how most bugs are found.
+12. [yardstick](yardstick.md): how speed is measured, and how far it is from the hardware's limit.
+
+[Three earlier designs are gone](#designs-that-are-gone), and [the bugs](#bugs) have an index of their own.
+
+## Every decision
 
 | File | The decision |
 |---|---|
