@@ -244,6 +244,8 @@ impl World {
         if tidies && store.tidy().map_err(store_failed)?.is_some() {
             self.trace.counts.add("store: shards_rewritten", 1);
         }
+        let written = self.machine(node).store_disk.lock().digest();
+        self.trace.absorb(self.now(), &written.to_le_bytes());
         self.plan(node, wait, Step::Input(Input::Finished { host, done: done.into() }));
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Disk, OpenFile, Space};
 
@@ -26,6 +27,7 @@ pub struct SimulatedDisk {
     operations_left: Option<u64>,
     garbles_unchanged_bytes: bool,
     random: SmallRng,
+    digest: u64,
 }
 
 type FileId = u64;
@@ -51,7 +53,13 @@ impl SimulatedDisk {
             operations_left: None,
             garbles_unchanged_bytes: false,
             random: SmallRng::seed_from_u64(seed),
+            digest: 0,
         }
+    }
+
+    /// A hash of all that has been written, and at which offsets.
+    pub fn digest(&self) -> u64 {
+        self.digest
     }
 
     /// Files cannot grow once they hold this many bytes together.
@@ -238,6 +246,7 @@ impl Disk for SimulatedDisk {
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.operate()?;
+        self.digest = xxh3_64_with_seed(bytes, self.digest ^ offset);
         self.create_if_missing(name);
         let free = self.space()?.free;
         let contents = self.named(name)?;
