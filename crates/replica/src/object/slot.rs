@@ -25,7 +25,6 @@ use crate::host::long_objects::{LONG_OBJECT_BYTES, Size};
 use crate::object::task::Caller;
 use crate::recovery::lineage::lineage_of;
 use crate::replication::doubt::SoughtCopies;
-use crate::replication::edit::Edit;
 use crate::replication::read::Reader;
 use crate::replication::stream::Delayed;
 use crate::{BatchId, Frontier, IdTimes, RequestId, ShardId, wire};
@@ -188,7 +187,7 @@ pub struct Busy {
     pub salvaging_since: Option<Duration>,
     /// Requests wait for its repair. Out of memory, it could not refuse them in time while the store is stalled.
     pub has_waiters_for_repair: bool,
-    pub edits: Vec<(Caller, Edit)>,
+    pub edits: Vec<(Caller, crate::EditRequest)>,
     pub readers: Vec<Reader>,
     pub asks: VecDeque<Ask>,
     pub leader: Option<LeaderState>,

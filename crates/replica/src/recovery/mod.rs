@@ -33,6 +33,7 @@ pub mod earlier_edits;
 pub mod earlier_tenants;
 mod epochs;
 pub mod fragments;
+pub mod gate;
 pub mod given_up;
 pub mod given_up_outcomes;
 pub mod lineage;

@@ -210,7 +210,7 @@ impl<O: Object> Visit<'_, O> {
     /// Whether a change of this author can be merged now. One from before a retirement may be among the retired
     /// dots, and a provisional object does not know those.
     #[inline]
-    pub fn can_merge(&self, author: &Frontier) -> bool {
+    pub(super) fn can_merge(&self, author: &Frontier) -> bool {
         let may_be_retired = author.seen.retirements() < self.slot.seen().retirements();
         self.covers(author) && !(may_be_retired && self.replica.damage.is_provisional(&self.slot.key))
     }

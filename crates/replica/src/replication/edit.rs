@@ -11,54 +11,41 @@ use crate::disk::record::Record;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::{Answer, EditRequest, Frontier, Refusal, wire};
+use crate::recovery::gate::{Need, Passage};
+use crate::{Answer, EditRequest, Refusal, wire};
 
 /// How long an edit waits for an object that this disk lacks. With a tick and a sync, that stays within a second.
 const OBJECT_TIMEOUT: Duration = Duration::from_millis(900);
 
-pub struct Edit {
-    pub request: EditRequest,
-    /// This replica's disk is empty, and it could not get the object.
+/// What a disk that is old or damaged may hide from an edit. The default is a sound disk's.
+#[derive(Default, PartialEq)]
+pub struct BlindSpots {
+    /// The changes that were acknowledged here, and that the object has yet to get back.
+    pub unsalvaged: Vec<(Dot, Vec<u8>)>,
+    /// The edits that this replica has seen, though its object does not show them. They stay out of the token, which their
+    /// loss would spoil.
+    pub hidden: Seen,
+    /// The disk is empty, and could not get the object.
     pub lacks_object: bool,
+    /// The object's row is lost.
+    pub is_in_hole: bool,
+    /// The object may lack edits that this replica's progress counts.
+    pub is_provisional: bool,
+    /// Nobody has checked the object since the start.
+    pub may_be_old: bool,
 }
 
 impl<O: Object> Visit<'_, O> {
-    /// Without a token or the object, a removal would be acknowledged and take nothing. At a disk that may be an old one,
-    /// it could take only a part of what the others have since summed. So it first waits a little for the object.
-    /// So does one with a token at an empty disk, which could not tell that the token is stale.
-    pub fn submit(&mut self, caller: Caller, edit: Edit) {
-        let is_blind = (self.replica.is_refilling() || edit.lacks_object || !self.is_verified(&caller))
-            && (caller.token.frontier == Frontier::default()
-                || self.replica.is_refilling() && self.lacks_object())
-            && !edit.request.only_seen
-            && edit.request.answered.is_none()
-            && self.slot.object.takes_away(&edit.request.edit);
-        let must_wait = is_blind
-            || self.needs_what_damage_hides(&caller, &edit.request)
-            || !self.is_verified(&caller) && self.is_old_only_by_the_vote(&edit.request);
+    pub fn submit(&mut self, caller: Caller, request: EditRequest) {
+        let must_wait = self.gate(Need::Edit(&caller, &request)) == Passage::Wait;
         if must_wait && self.slot.busy().edits.len() < self.cx.settings.limits.waiters {
-            self.slot.busy().edits.push((caller, edit));
+            self.slot.busy().edits.push((caller, request));
         } else {
-            self.edit(caller, edit);
+            self.edit(caller, request);
         }
     }
 
-    /// Whether its token must be checked against edits that this replica has lost, and may be about to get back.
-    fn needs_what_damage_hides(&self, caller: &Caller, request: &EditRequest) -> bool {
-        let has_lost_records = self.replica.standing.disk.forgot.is_some() && !self.is_verified(caller);
-        (has_lost_records || self.replica.is_unusable(&self.slot.key))
-            && request.must_be_fresh()
-            && self.slot.object.takes_away(&request.edit)
-    }
-
-    /// The vote lags when all clocks are put right. A disk that may be old takes no old id, but one that has the peers' copy does.
-    fn is_old_only_by_the_vote(&self, request: &EditRequest) -> bool {
-        let clock = &self.cx.clock;
-        let disputed = self.old_ids_before(clock.system_micros)..self.old_ids_before(clock.wall_micros);
-        request.id.is_some_and(|id| disputed.contains(&id.unix_millis()))
-    }
-
-    fn old_ids_before(&self, now_micros: u64) -> u64 {
+    pub fn old_ids_before(&self, now_micros: u64) -> u64 {
         (now_micros / 1000).saturating_sub(self.cx.settings.limits.unverified_id_life().as_millis() as u64)
     }
 
@@ -66,54 +53,50 @@ impl<O: Object> Visit<'_, O> {
         for (caller, edit) in std::mem::take(&mut self.slot.busy().edits) {
             if self.replica.tenancy.seat.is_none() {
                 self.refuse(&caller, Refusal::NotHere);
-            } else if self.cx.since(caller.arrived) < OBJECT_TIMEOUT && self.awaits_object(&caller) {
+            } else if self.cx.since(caller.arrived) < OBJECT_TIMEOUT
+                && self.gate(Need::WaitingEdit(&caller)) == Passage::Wait
+            {
                 self.slot.busy().edits.push((caller, edit));
             } else {
-                self.edit(caller, Edit { lacks_object: self.lacks_object(), ..edit });
+                self.edit(caller, edit);
             }
         }
     }
 
-    fn awaits_object(&mut self, caller: &Caller) -> bool {
-        match self.replica.is_unusable(&self.slot.key) {
-            true => !self.replica.peers_in_reach(self.cx).is_empty() || self.cx.is_greeting(),
-            false => self.bring_up_to_date(caller).is_none(),
-        }
-    }
-
-    fn edit(&mut self, mut caller: Caller, edit: Edit) {
+    fn edit(&mut self, mut caller: Caller, edit: EditRequest) {
         if self.cx.now() >= caller.deadline() {
             return self.refuse(&caller, Refusal::TimedOut);
         }
-        if self.unsalvaged().any(|it| id_of_change(it.payload) == Some(edit.request.edit_id())) {
+        let blind = self.blind_spots(&caller, &edit);
+        if blind.unsalvaged.iter().any(|(_, payload)| id_of_change(payload) == Some(edit.edit_id())) {
             // The first copy may yet be saved, or turn out to be lost.
             return self.answer(&caller, Answer::Unknown);
         }
         if let Err(refusal) = self.may_take_edit() {
             return self.refuse(&caller, refusal);
         }
-        match self.check_for_lost_history(&caller, &edit.request) {
-            Some(Ok(())) => {}
-            Some(Err(refusal)) => return self.refuse(&caller, refusal),
-            None if self.slot.busy().edits.len() < self.cx.settings.limits.waiters => {
+        match self.gate(Need::Removal(&caller, &edit)) {
+            Passage::Go | Passage::Unverified => {}
+            Passage::Refuse(refusal) => return self.refuse(&caller, refusal),
+            Passage::Wait if self.slot.busy().edits.len() < self.cx.settings.limits.waiters => {
                 return self.slot.busy().edits.push((caller, edit));
             }
-            None => return self.refuse(&caller, Refusal::Overloaded),
+            Passage::Wait => return self.refuse(&caller, Refusal::Overloaded),
         }
         self.extend_token(&mut caller.token);
         let before = self.slot.seen().get(self.replica.origin);
-        let answer = match self.take_edit(&caller, &edit) {
+        let answer = match self.take_edit(&caller, &edit, &blind) {
             Ok(accepted) => {
-                let (token, made) = (std::mem::take(&mut caller.token), self.made_since(before));
-                Answer::Edited { token: self.token_of_edit(token, &edit.request, accepted, made) }
+                let (token, made) = (std::mem::take(&mut caller.token), self.made_since(before, &blind));
+                Answer::Edited { token: self.token_of_edit(token, &edit, accepted, made) }
             }
             Err(Rejected::StaleToken) => {
-                Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token), &edit.request) }
+                Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token), &edit, &blind) }
             }
             Err(Rejected::LacksFirstCopy) if self.awaits_first_copy(&caller) => {
                 return self.slot.busy().edits.push((caller, edit));
             }
-            Err(rejected) => match self.refusal_of(&edit.request, rejected) {
+            Err(rejected) => match self.refusal_of(&edit, rejected) {
                 Some(refusal) => return self.refuse(&caller, refusal),
                 None => Answer::Unknown,
             },
@@ -125,20 +108,18 @@ impl<O: Object> Visit<'_, O> {
     fn awaits_first_copy(&mut self, caller: &Caller) -> bool {
         self.cx.since(caller.arrived) < OBJECT_TIMEOUT
             && self.slot.busy().edits.len() < self.cx.settings.limits.waiters
-            && !self.covers_session(&caller.token)
-            && self.seek_session(caller, Refusal::Behind).is_none()
+            && self.gate(Need::Session(caller, Refusal::Behind)) == Passage::Wait
     }
 
     /// The dot that this replica has just made, if any, with the numbers since its last for this object.
-    fn made_since(&self, before: u64) -> Option<Span> {
+    fn made_since(&self, before: u64, blind: &BlindSpots) -> Option<Span> {
         let span = Span {
             origin: self.replica.origin,
             after: before,
             last: self.slot.seen().get(self.replica.origin),
         };
         // A hole or a retirement may hide others' edits between the two.
-        let may_hide_any =
-            self.replica.is_unusable(&self.slot.key) || before == 0 && self.slot.seen().retirements() > 0;
+        let may_hide_any = blind.is_in_hole || before == 0 && self.slot.seen().retirements() > 0;
         (span.last > before).then(|| if may_hide_any { Span::of(span.last_dot()) } else { span })
     }
 
@@ -164,41 +145,28 @@ impl<O: Object> Visit<'_, O> {
     fn take_edit(
         &mut self,
         caller: &Caller,
-        Edit { request, lacks_object }: &Edit,
+        request: &EditRequest,
+        blind: &BlindSpots,
     ) -> Result<Accepted, Rejected> {
-        // This replica has seen the unsalvaged edits too, though its object does not show them yet.
-        // They stay out of the token, which their loss would spoil.
-        let (mut hidden, mut unsalvaged) = (Seen::NONE, Vec::new());
-        for change in self.unsalvaged() {
-            hidden.add(change.dot);
-            unsalvaged.extend(id_of_change(change.payload));
-        }
-        // A hole hides what this replica has seen of the object, but the shard's version vector still covers it.
-        let is_in_hole = self.replica.is_unusable(&self.slot.key);
-        if is_in_hole
-            && request.is_first_copy
-            && !request.only_seen
-            && self.slot.object.takes_away(&request.edit)
-        {
-            let have = self.replica.streams.have();
-            have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = hidden.add(dot));
-        }
+        let BlindSpots { ref hidden, lacks_object, may_be_old, .. } = *blind;
+        let unsalvaged =
+            Vec::from_iter(blind.unsalvaged.iter().filter_map(|(_, payload)| id_of_change(payload)));
         let token = request.sight(&caller.token);
-        let token =
-            token.as_for_an_old_disk(|dot| self.has_lost_spread(dot)).map_or(token, std::borrow::Cow::Owned);
+        let token = token
+            .as_for_an_old_disk(|dot| self.has_lost_spread(dot, blind))
+            .map_or(token, std::borrow::Cow::Owned);
         let seen = token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
         let ahead = Seen::from_iter(seen.filter(|dot| !self.can_show(*dot)).chain(hidden.iter()));
-        let may_be_old = is_in_hole || !self.is_verified(caller) && self.slot.verified.is_none();
         // A disk that may be old must refuse whatever may be forgotten. Any other follows no leap that a region disputes.
         let now = if may_be_old { self.cx.clock.wall_micros } else { self.cx.expiry.stamp(&self.cx.clock) };
         let submission = Submission {
             request,
             token: &token,
             ahead: &ahead,
-            hidden: &hidden,
+            hidden,
             unsalvaged: &unsalvaged,
             is_of_format_6: self.cx.format() >= FORMAT_6,
-            lacks_object: *lacks_object && !is_in_hole,
+            lacks_object,
             unix_millis: now / 1000,
             old_ids_before: self.old_ids_before(now),
             is_unverified: may_be_old,
@@ -208,7 +176,7 @@ impl<O: Object> Visit<'_, O> {
         let mut accepted = self.slot.object.prepare(&submission, &mut change);
         self.charge_excess_work();
         if !unsalvaged.is_empty()
-            && self.unsalvaged().any(|it| submission.overlooks(&change, it.dot, it.payload))
+            && blind.unsalvaged.iter().any(|(dot, payload)| submission.overlooks(&change, *dot, payload))
         {
             accepted = accepted.and(Err(Rejected::StaleToken));
         }
@@ -258,13 +226,6 @@ impl<O: Object> Visit<'_, O> {
             self.issue(&[]);
             self.slot.last_repeat = Some(Box::new((self.replica.origin, self.slot.seen().clone())));
         }
-    }
-
-    /// Whether the disk is empty or has lost the object, and no peer has supplied it.
-    pub fn lacks_object(&self) -> bool {
-        // A disk that has lost its base is refilled too, but is not empty: its objects come back by their repair.
-        self.replica.is_refilling() && self.slot.verified.is_none() && !self.replica.checkpoints.was_base_lost
-            || self.replica.is_unusable(&self.slot.key)
     }
 
     pub fn check_room(&self) -> Result<(), Refusal> {
@@ -326,7 +287,7 @@ mod tests {
 
     use super::*;
     use crate::rig::{ME, Rig, change_that_adds, edits, key};
-    use crate::{RequestId, Tenant, Ticket};
+    use crate::{Frontier, RequestId, Tenant, Ticket};
 
     fn add(rig: &mut Rig, id: u64) -> Result<(), Refusal> {
         let caller =
@@ -338,7 +299,7 @@ mod tests {
             ..Default::default()
         };
         rig.visit().may_take_edit()?;
-        rig.visit().take_edit(&caller, &Edit { request, lacks_object: false }).unwrap();
+        rig.visit().take_edit(&caller, &request, &BlindSpots::default()).unwrap();
         Ok(())
     }
 

@@ -20,6 +20,7 @@ use crate::host::context::Context;
 use crate::host::weight;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
+use crate::recovery::gate::{Need, Passage};
 use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::{Frontier, Seats, remove_rare, wire};
@@ -285,7 +286,7 @@ impl<O: Object> Visit<'_, O> {
         if self.has(change.dot) {
             return false;
         }
-        if self.can_merge(&change.author) {
+        if self.gate(Need::Merge(&change.author)) == Passage::Go {
             self.cx.counters.changes_merged_ahead += 1;
             self.log_from_peer(&Record::Change(change.clone()));
             self.merge_change(change);
@@ -323,7 +324,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn on_change(&mut self, change: &Change) {
-        if self.can_merge(&change.author) {
+        if self.gate(Need::Merge(&change.author)) == Passage::Go {
             self.cx.counters.changes_merged += 1;
             self.slot.contention.note(self.cx.now());
             self.log_from_peer(&Record::Change(change.clone()));
@@ -372,7 +373,7 @@ impl<O: Object> Visit<'_, O> {
         let mut waiting = usize::MAX;
         while std::mem::replace(&mut waiting, delayed.len()) > delayed.len() && !delayed.is_empty() {
             delayed.retain(|change| {
-                let ready = self.can_merge(&change.author);
+                let ready = self.gate(Need::Merge(&change.author)) == Passage::Go;
                 if ready {
                     self.on_parked_change(&change.encoded);
                 }

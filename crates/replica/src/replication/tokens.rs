@@ -3,6 +3,7 @@
 use trellis_format::{FORMAT_5, FORMAT_6};
 use trellis_lattice::{Accepted, Dot, ItemKey, Object, RecentEdits, Span};
 
+use super::edit::BlindSpots;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::{EditRequest, Frontier, Token};
@@ -89,11 +90,16 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    pub(super) fn fresh_token(&mut self, mut token: Token, request: &EditRequest) -> Token {
+    pub(super) fn fresh_token(
+        &mut self,
+        mut token: Token,
+        request: &EditRequest,
+        blind: &BlindSpots,
+    ) -> Token {
         let (items, frontier) = (self.slot.object.taken_items(&request.edit), self.lasting_frontier());
         self.note_epoch(&mut token, &frontier);
         token.refresh(&items, &frontier, self.slot.object.clock(), &self.unreplicated_edits());
-        self.unsalvaged().for_each(|it| token.refresh_by_unmerged(&items, it.dot, it.payload));
+        blind.unsalvaged.iter().for_each(|(dot, payload)| token.refresh_by_unmerged(&items, *dot, payload));
         self.note_spread(&mut token);
         token
     }
@@ -105,10 +111,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Whether it lacks edits up to this dot, which every replica has had. The dot itself may be of another object in the shard.
-    pub(super) fn has_lost_spread(&self, dot: Dot) -> bool {
+    pub(super) fn has_lost_spread(&self, dot: Dot, blind: &BlindSpots) -> bool {
         !self.can_show(dot)
-            && (dot.number > self.replica.merged_everywhere(dot.origin)
-                || self.replica.damage.is_provisional(&self.slot.key))
+            && (dot.number > self.replica.merged_everywhere(dot.origin) || blind.is_provisional)
     }
 
     fn note_spread(&self, token: &mut Token) {

@@ -1,0 +1,129 @@
+//! The gate between recovery and the usual path.
+//!
+//! Reads, edits, merges and claims know nothing of old or damaged disks. Each states its [`Need`], and is given a
+//! [`Passage`]. The rules behind the answers are in [`reads`] and [`edits`].
+//!
+//! A short path may leave the gate out while the shard [is clear](Replica::is_clear). Debug builds, and so all seeds, hold
+//! every answer to that. So a new reason to wait or refuse fails a seed until `is_clear` rules it out too.
+
+mod edits;
+mod reads;
+
+use trellis_lattice::{Object, prefetch};
+
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+use crate::{EditRequest, Frontier, Refusal, Token};
+
+/// What the usual path is about to do with an object.
+#[derive(Clone, Copy)]
+pub enum Need<'a> {
+    /// To show it as merged.
+    Read(&'a Caller),
+    /// To act on all that the session has seen. The refusal is for edits or turns that are only out of reach.
+    Session(&'a Caller, Refusal),
+    /// To wait for this turn. It is `Unverified` if only a barrier can tell whether the turn will ever come.
+    Turn(u64),
+    /// To take up an edit that has just come. It is never refused.
+    Edit(&'a Caller, &'a EditRequest),
+    /// To take up an edit that has had to wait. It is never refused.
+    WaitingEdit(&'a Caller),
+    /// To let an edit take away what its tokens have seen.
+    Removal(&'a Caller, &'a EditRequest),
+    /// To merge a change whose author had this.
+    Merge(&'a Frontier),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Passage {
+    Go,
+    /// Go on, but what this replica has may be out of date, and no peer could check it.
+    Unverified,
+    /// Ask again at the next visit. Whatever may end the wait has been asked for.
+    Wait,
+    Refuse(Refusal),
+}
+
+impl Passage {
+    fn wait_if(must_wait: bool) -> Self {
+        if must_wait { Self::Wait } else { Self::Go }
+    }
+
+    /// For a search that gives its refusal when it is over.
+    fn after_search(refusal: Option<Refusal>) -> Self {
+        refusal.map_or(Self::Wait, Self::Refuse)
+    }
+}
+
+impl Replica {
+    /// Whether recovery has nothing against any object of the shard. No read or edit makes this false.
+    pub fn is_clear(&self) -> bool {
+        self.is_open()
+            && self.is_settled()
+            && !self.may_lack_lost_turns()
+            && !self.damage.exists()
+            && self.losses.is_empty()
+            && self.owers_of_losses().next().is_none()
+            && !self.is_storing_a_lineage()
+    }
+
+    /// For [`Self::is_clear`].
+    pub fn prefetch_gate(&self) {
+        prefetch(&self.tenancy.seat);
+        prefetch(&self.standing.verified);
+        prefetch(&self.standing.disk);
+        prefetch(&self.sources.has_heard_of_damage);
+        self.checkpoints.salvage.prefetch();
+        self.damage.prefetch();
+        self.losses.prefetch();
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    #[inline(always)]
+    pub fn gate(&mut self, need: Need) -> Passage {
+        let must_go = cfg!(debug_assertions) && self.replica.is_clear() && self.passes_when_clear(need);
+        let passage = match need {
+            Need::Read(caller) => self.gate_read(caller),
+            Need::Session(caller, out_of_reach) => self.gate_session(caller, out_of_reach),
+            Need::Turn(turn) if self.may_be_given_up(turn) => Passage::Unverified,
+            Need::Turn(_) => Passage::Go,
+            Need::Edit(caller, request) => Passage::wait_if(self.must_hold_edit(caller, request)),
+            Need::WaitingEdit(caller) => Passage::wait_if(self.awaits_object(caller)),
+            Need::Removal(caller, request) => match self.check_for_lost_history(caller, request) {
+                Some(Ok(())) => Passage::Go,
+                Some(Err(refusal)) => Passage::Refuse(refusal),
+                None => Passage::Wait,
+            },
+            Need::Merge(author) => Passage::wait_if(!self.can_merge(author)),
+        };
+        debug_assert!(!must_go || passage == Passage::Go, "invariant: a clear shard holds nothing up");
+        passage
+    }
+
+    /// In a clear shard: whether the object has all that the session has seen, and in the same history. If this says no, ask the gate.
+    #[inline]
+    pub fn plainly_covers(&self, session: &Token) -> bool {
+        self.slot.head.turn >= session.frontier.turn
+            && self.slot.seen().covers(&session.frontier.seen)
+            && self.replica.is_in_epoch_of(self.slot.head.turn, session)
+            && !self.slot.object.has_skipped_retirement(&session.frontier.seen)
+    }
+
+    /// All that a short path has to check for each need, in a clear shard.
+    fn passes_when_clear(&self, need: Need) -> bool {
+        match need {
+            Need::Read(caller) => self.plainly_covers(&caller.token) && !self.slot.object.may_be_in_doubt(),
+            Need::Session(caller, _) => self.plainly_covers(&caller.token),
+            Need::Turn(turn) => turn <= self.slot.head.turn,
+            Need::Edit(..) | Need::WaitingEdit(_) => true,
+            Need::Removal(caller, request) => {
+                !self.slot.object.takes_away(&request.edit)
+                    || self.plainly_covers(&caller.token) && request.answered.is_none()
+            }
+            Need::Merge(author) => self.covers(author),
+        }
+    }
+}
