@@ -294,7 +294,10 @@ impl Replica {
     }
 
     fn begin_catch_up(&mut self, cx: &mut Context, admitted: bool) {
-        self.ask_for_resends(cx);
+        // The catch-up that an empty disk needs anyway brings every one of those changes.
+        if !self.is_refilling() {
+            self.ask_for_resends(cx);
+        }
         let mut useful = self.useful_sources(cx);
         self.forget_overtaken_catch_up();
         self.catch_up.is_wanted = !useful.is_empty();

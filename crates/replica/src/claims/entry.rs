@@ -19,7 +19,7 @@ use crate::message::Message;
 use crate::object::fingerprint::Fingerprint;
 use crate::object::history::Kept;
 use crate::object::visit::Visit;
-use crate::recovery::lineage::lineage_of;
+use crate::recovery::gate::{Event, Need, Passage};
 use crate::{Outcome, RequestId, Seats, wire};
 
 const SEEK_TURN_EVERY: Duration = Duration::from_secs(1);
@@ -296,8 +296,9 @@ impl<O: Object> Visit<'_, O> {
             early.entries.push_back((index, entry));
             // After an accepted loss, a new lineage's first entry may well come before the fetch that brings the lineage.
             let first = &early.entries[0].1;
-            let is_expected = first.is_placeholder() || lineage_of(first.turn) != lineage_of(turn);
-            self.cx.counters.entries_out_of_turn += u64::from(first.skips_from(turn) && !is_expected);
+            let (skips, first_turn) = (first.skips_from(turn) && !first.is_placeholder(), first.turn);
+            let is_unexpected = skips && self.gate(Need::BuildOn(first_turn)) == Passage::Go;
+            self.cx.counters.entries_out_of_turn += u64::from(is_unexpected);
         } else {
             self.apply(index, &entry);
         }
@@ -321,8 +322,7 @@ impl<O: Object> Visit<'_, O> {
                 let since = *early.asked.get_or_insert(now);
                 let heard = self.hear_from(self.replica.peers_in_reach(self.cx), since);
                 if heard.covers(self.replica.tenancy.others()) {
-                    // No replica has that turn, so it is lost, and an operator must hear of it.
-                    self.doubt(false);
+                    self.report(Event::TurnMissing);
                 }
                 return;
             };
@@ -389,7 +389,7 @@ impl<O: Object> Visit<'_, O> {
         }
         if tidied.has_refused_edits {
             self.cx.counters.entries_refused += 1;
-            self.compare_with_every_peer();
+            self.report(Event::EditsRefused);
         }
         let may_run = !(tidied.has_refused_edits && entry.flags.needs_its_edits);
         for operation in entry.operations.iter().filter(|_| may_run) {

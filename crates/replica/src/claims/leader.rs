@@ -17,7 +17,7 @@ use crate::claims::entry::{Command, Entry, Flags, Operation};
 use crate::gc::retiring::Retiring;
 use crate::object::history::Recorded;
 use crate::object::visit::Visit;
-use crate::recovery::lineage::lineage_of;
+use crate::recovery::gate::{Need, Passage};
 use crate::{RequestId, Seat, Seats};
 
 /// Edits that a report names come by their stream at about the same time.
@@ -49,7 +49,7 @@ pub struct LeaderState {
     /// The turn of the last entry with a cut. Until that is taken, each further entry would have the same.
     pub collecting: u64,
     /// While their [recovery](Visit::recover) waits for the peers or the store.
-    pub(super) stranded: Option<Vec<Entry>>,
+    pub stranded: Option<Vec<Entry>>,
 }
 
 /// An operation that is proposed and not yet taken.
@@ -87,7 +87,7 @@ impl LeaderState {
         if has_work || self.stranded.is_some() { Duration::ZERO } else { Duration::MAX }
     }
 
-    pub(super) fn take_stranded(&mut self, term: u64) -> Option<Vec<Entry>> {
+    pub fn take_stranded(&mut self, term: u64) -> Option<Vec<Entry>> {
         self.stranded.take().filter(|_| self.term == term)
     }
 
@@ -115,7 +115,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// The last turn that is taken or proposed.
-    pub(super) fn last_turn(&mut self) -> u64 {
+    pub fn last_turn(&mut self) -> u64 {
         let given_out = self.slot.head.turn.max(self.replica.leadership.inherited_turn(&self.slot.key));
         self.leader_state().map_or(given_out, |state| state.tail.max(given_out))
     }
@@ -188,7 +188,7 @@ impl<O: Object> Visit<'_, O> {
             && self.replica.can_propose()
             && state.retiring.max(self.replica.leadership.inherited_turn(&self.slot.key)) <= turn
             && !self.lacks_a_turn()
-            && !self.has_unstored_lineage();
+            && self.gate(Need::Propose) == Passage::Go;
         let is_paced = state.tail > turn && now < state.last_proposed + PACE;
 
         let (mut together, mut tallies) =
@@ -280,7 +280,7 @@ impl<O: Object> Visit<'_, O> {
                 self.send_verdict(&operation, Some(outcome), false);
                 Some(false)
             }
-            Recorded::No if self.may_have_given_up(id) => Some(false),
+            Recorded::No if self.gate(Need::Id(id)) != Passage::Go => Some(false),
             Recorded::No => Some(!self.slot.head.may_have_forgotten(id, self.cx.expiry.forgotten())),
         }
     }
@@ -311,11 +311,11 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// A delta that every replica refused would leave the operation without its session's edits.
-    fn can_agree_on_edits_of(&self, offer: &Offer) -> bool {
+    fn can_agree_on_edits_of(&mut self, offer: &Offer) -> bool {
         offer.edits.as_ref().is_some_and(|(left_out, _)| self.has_all(left_out))
             && !self.slot.object.may_be_in_doubt()
             && offer.frontier.seen.retirements() == self.slot.seen().retirements()
-            && lineage_of(offer.frontier.turn) == lineage_of(self.slot.head.turn)
+            && self.gate(Need::BuildOn(offer.frontier.turn)) == Passage::Go
     }
 
     /// Every entry with a cut costs a pass over the object, and later claims wait for that even if it drops nothing.
@@ -344,7 +344,7 @@ impl<O: Object> Visit<'_, O> {
         self.propose(state, Entry { turn, delta, flags, cut, expires_at, ..entry });
     }
 
-    pub(super) fn propose_again(&mut self, entry: Entry) {
+    pub fn propose_again(&mut self, entry: Entry) {
         let mut state = std::mem::take(self.leader_state().expect("it leads"));
         state.foreign = state.foreign.max(entry.turn);
         self.propose(

@@ -23,6 +23,7 @@ use trellis_mesh::Clock;
 use crate::object::history::Recorded;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
+use crate::recovery::gate::{Need, Passage};
 use crate::recovery::given_up::allowed_lead;
 use crate::replication::read::Wants;
 use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId, Token, receipts};
@@ -133,16 +134,17 @@ impl<O: Object> Visit<'_, O> {
         if receipts::round_of_alias(id).is_some() {
             return Judgement::Recorded(self.recorded(id));
         }
+        let is_given_up = self.gate(Need::Id(id)) != Passage::Go;
         let (expiry, head, millis) = (&self.cx.expiry, &self.slot.head, id.unix_millis());
         let is_old = millis < expiry.expired_before()
             || expiry.forgotten().contains(millis) && head.may_have_run(id)
             || head.is_too_old(id)
-            || self.may_have_given_up(id);
+            || is_given_up;
         // It is in doubt until it has heard a majority's clocks. A clock that is fast costs only a barrier.
         let age = Duration::from_millis(self.latest_unix_millis().saturating_sub(millis));
         let may_be_withheld = is_old || self.cx.clock.unpassed_micros == 0 || age > expiry.life();
         match self.recorded(id) {
-            Recorded::No if is_old || self.may_be_of_a_lost_turn(id) && !self.is_ahead_of_a_lost_turn(id) => {
+            Recorded::No if is_old || self.gate(Need::NewId(id)) == Passage::Refuse(Refusal::IdExpired) => {
                 Judgement::TooOld
             }
             Recorded::Yes(outcome) if self.has_lapsed(&outcome) => Judgement::TooOld,
@@ -152,9 +154,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Whether a new id is from too far ahead to run.
-    pub(super) fn is_too_far_ahead(&self, id: RequestId) -> bool {
+    pub(super) fn is_too_far_ahead(&mut self, id: RequestId) -> bool {
         let lead = Duration::from_millis(id.unix_millis().saturating_sub(self.latest_unix_millis()));
-        lead > allowed_lead(self.cx) || self.is_ahead_of_a_lost_turn(id)
+        lead > allowed_lead(self.cx) || self.gate(Need::NewId(id)) == Passage::Refuse(Refusal::IdAhead)
     }
 
     /// The latest that it may be. This replica's own clock may be slow, and a bare majority's votes do not overrule it.
@@ -199,7 +201,9 @@ impl<O: Object> Visit<'_, O> {
                 let refusal = match receipts::round_of_alias(id) {
                     Some(round) if round < self.slot.object.round() => Refusal::ReceiptExpired,
                     Some(_) => Refusal::NoReceipt,
-                    None if self.is_ahead_of_a_lost_turn(id) => Refusal::IdAhead,
+                    None if self.gate(Need::NewId(id)) == Passage::Refuse(Refusal::IdAhead) => {
+                        Refusal::IdAhead
+                    }
                     None => Refusal::NotFound,
                 };
                 self.refuse(caller, refusal)

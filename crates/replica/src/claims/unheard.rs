@@ -26,7 +26,7 @@ impl Operation {
 impl<O: Object> Visit<'_, O> {
     /// For an offer that will hear these `speakers`: the seats that are unheard from the start, and the harmed ones.
     pub(super) fn unheard_and_harmed(&self, speakers: Seats) -> (Seats, Seats) {
-        let own = self.replica.tenancy.seat.filter(|_| self.awaits_salvage());
+        let own = self.replica.tenancy.seat.filter(|_| self.unmerged_dots().next().is_some());
         let unspoken_for = self.replica.undrained().or(own.into_iter().collect());
         let unheard = self.replica.tenancy.seats().minus(speakers).or(unspoken_for);
         let harmed = self.replica.lacking_earlier_edits();

@@ -8,6 +8,7 @@ use trellis_mesh::{Health, Lane};
 use super::offer::{Poll, Report};
 use crate::message::Message;
 use crate::object::visit::Visit;
+use crate::recovery::gate::{Need, Passage};
 use crate::{Seat, Seats};
 
 /// A seat whose reports would queue for so much longer than a majority's is not waited for.
@@ -43,7 +44,7 @@ impl<O: Object> Visit<'_, O> {
         let Some(me) = self.replica.tenancy.seat else { return };
         let knows_the_same = poll.lives == self.replica.lives.digest();
         // The coordinator may take this for an earlier incarnation, which had all that it acknowledged.
-        if !knows_the_same && !self.replica.has_earlier_edits() {
+        if !knows_the_same && self.gate(Need::Witness) != Passage::Go {
             return;
         }
         let others = if knows_the_same { poll.speakers.without(me) } else { Seats::NONE };

@@ -608,7 +608,8 @@ impl Replica {
             while self.group.node.has_ready() {
                 self.take_ready(cx);
             }
-            self.advance_takeover(cx);
+            let may_open = self.recover_stranded(cx);
+            self.advance_takeover(cx, may_open);
             if std::mem::take(&mut self.group.has_unsent_entries) && self.group.leading_term().is_some() {
                 self.group.raft_mut().mut_prs().iter_mut().for_each(|(_, follower)| follower.resume());
                 self.group.raft_mut().bcast_append();

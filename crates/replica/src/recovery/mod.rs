@@ -56,6 +56,7 @@ mod remains;
 pub mod replay;
 pub mod salvage;
 pub mod scrub;
+mod stranded;
 pub mod succession;
 mod sweep;
 pub mod uncounted;

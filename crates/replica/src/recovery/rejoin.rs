@@ -157,6 +157,7 @@ pub struct Standing {
     /// It has all that its peers had when it rejoined, so reads need not ask them.
     pub verified: bool,
     pub(super) recount: Recount,
+    pub(super) stranded: super::stranded::Stranded,
     pub announced: bool,
     /// It has taken over all that its seat's last tenant had to give.
     pub(super) has_inherited: bool,

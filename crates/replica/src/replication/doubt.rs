@@ -6,6 +6,7 @@ use trellis_lattice::{Object, Point, Seen, counter};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
+use crate::recovery::gate::{Need, Passage};
 use crate::{Refusal, View};
 
 /// The edits that an object lacked, and since when. An earlier answer may be from before they were made.
@@ -44,8 +45,7 @@ impl<O: Object> Visit<'_, O> {
         let since = sought.since.max(arrived).max(self.replica.tenancy.changed_at);
         let are_lost = self.hear_from(others, since).covers(others)
             && self.replica.undrained().is_empty()
-            && !self.may_any_seat_hold_edits_back(since)
-            && !dots.iter().any(|dot| self.may_wait_somewhere(dot.origin));
+            && self.gate(Need::GiveUp(&dots, since)) == Passage::Go;
         if are_lost { dots } else { retired }
     }
 

@@ -11,7 +11,7 @@ use crate::disk::record::Record;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::recovery::gate::{Need, Passage};
+use crate::recovery::gate::{Event, Need, Passage};
 use crate::{Answer, EditRequest, Refusal, wire};
 
 /// How long an edit waits for an object that this disk lacks. With a tick and a sync, that stays within a second.
@@ -251,7 +251,7 @@ impl<O: Object> Visit<'_, O> {
             Dot { origin: self.replica.origin, number: self.replica.streams.next_own(self.replica.origin) };
         let change = Change { key: self.slot.key.clone(), dot, author: self.lasting_frontier(), payload };
         self.log(&Record::Change(change.clone()));
-        self.replica.unspread.note_change(self.cx, &change);
+        self.report(Event::Issued(&change));
         self.merge_change(&change);
         let mut piece = std::mem::take(&mut self.cx.piece);
         piece.clear();

@@ -84,10 +84,6 @@ impl Replica {
         if !self.tenancy.listeners().any(|node| node == cx.settings.node) {
             return;
         }
-        // The catch-up that an empty disk needs anyway brings every one of these changes.
-        if self.is_refilling() {
-            return;
-        }
         let mut asks = Vec::new();
         for source in self.sources.known.iter_mut().filter(|source| cx.reaches(source.node)) {
             let Some(oldest) = source.progress.resends_from else { continue };

@@ -53,7 +53,7 @@ impl<O: Object> Visit<'_, O> {
 }
 
 impl Replica {
-    pub(super) fn tick_strays(&mut self, cx: &Context) {
+    pub fn tick_strays(&mut self, cx: &Context) {
         if self.strays.0.is_empty() || self.is_catching_up() {
             return;
         }

@@ -1,20 +1,27 @@
 //! The gate between recovery and the usual path.
 //!
 //! Reads, edits, merges and claims know nothing of old or damaged disks. Each states its [`Need`], and is given a
-//! [`Passage`]. The rules behind the answers are in [`reads`] and [`edits`].
+//! [`Passage`]. The longer rules are in [`reads`] and [`edits`]. What recovery must hear of is an [`Event`].
+//! It also has a part in the shard's rounds of progress ([`peers`]), and in each [`checkpoint`].
 //!
 //! A short path may leave the gate out while the shard [is clear](Replica::is_clear). Debug builds, and so all seeds, hold
 //! every answer to that. So a new reason to wait or refuse fails a seed until `is_clear` rules it out too.
 
+mod checkpoint;
 mod edits;
+mod peers;
 mod reads;
 
-use trellis_lattice::{Object, prefetch};
+use std::time::Duration;
 
+use trellis_lattice::{Object, Seen, prefetch};
+
+use super::lineage::lineage_of;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
-use crate::{EditRequest, Frontier, Refusal, Token};
+use crate::replication::stream::Change;
+use crate::{EditRequest, Frontier, Refusal, RequestId, Token};
 
 /// What the usual path is about to do with an object.
 #[derive(Clone, Copy)]
@@ -33,6 +40,29 @@ pub enum Need<'a> {
     Removal(&'a Caller, &'a EditRequest),
     /// To merge a change whose author had this.
     Merge(&'a Frontier),
+    /// To do without these edits for good. Every seat has answered since this time, and none had them.
+    GiveUp(&'a Seen, Duration),
+    /// To offer or propose its next turn.
+    Propose,
+    /// To take what another replica did at this turn for a part of its own history.
+    BuildOn(u64),
+    /// To report on the edits of the seat's earlier incarnations too.
+    Witness,
+    /// To take this id for one whose outcome would still be known.
+    Id(RequestId),
+    /// To run an id that has no outcome.
+    NewId(RequestId),
+}
+
+/// What the usual path tells recovery of an object.
+#[derive(Clone, Copy)]
+pub enum Event<'a> {
+    /// This replica has logged a change of its own.
+    Issued(&'a Change<'a>),
+    /// Committed entries wait for a turn that no replica has. It is lost, and an operator must hear of that.
+    TurnMissing,
+    /// The object could not take the edits of a committed entry.
+    EditsRefused,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,9 +128,35 @@ impl<O: Object> Visit<'_, O> {
                 None => Passage::Wait,
             },
             Need::Merge(author) => Passage::wait_if(!self.can_merge(author)),
+            Need::GiveUp(dots, since) => Passage::wait_if(
+                self.may_any_seat_hold_edits_back(since)
+                    || dots.iter().any(|dot| self.may_wait_somewhere(dot.origin)),
+            ),
+            Need::Propose => Passage::wait_if(self.has_unstored_lineage()),
+            Need::BuildOn(turn) => Passage::wait_if(lineage_of(turn) != lineage_of(self.slot.head.turn)),
+            Need::Witness => Passage::wait_if(!self.replica.has_earlier_edits()),
+            Need::Id(id) if self.may_have_given_up(id) => Passage::Refuse(Refusal::IdExpired),
+            Need::NewId(id) if self.is_ahead_of_a_lost_turn(id) => Passage::Refuse(Refusal::IdAhead),
+            Need::NewId(id) if self.may_be_of_a_lost_turn(id) => Passage::Refuse(Refusal::IdExpired),
+            Need::Id(_) | Need::NewId(_) => Passage::Go,
         };
         debug_assert!(!must_go || passage == Passage::Go, "invariant: a clear shard holds nothing up");
         passage
+    }
+
+    #[inline(always)]
+    pub fn report(&mut self, event: Event) {
+        let was_clear = cfg!(debug_assertions) && self.replica.is_clear();
+        match event {
+            Event::Issued(change) => self.replica.unspread.note_change(self.cx, change),
+            Event::TurnMissing => self.doubt(false),
+            Event::EditsRefused => self.compare_with_every_peer(),
+        }
+        debug_assert_eq!(
+            self.replica.is_clear(),
+            was_clear && matches!(event, Event::Issued(_)),
+            "invariant: damage shuts the gate, and an edit does not"
+        );
     }
 
     /// In a clear shard: whether the object has all that the session has seen, and in the same history. If this says no, ask the gate.
@@ -112,7 +168,7 @@ impl<O: Object> Visit<'_, O> {
             && !self.slot.object.has_skipped_retirement(&session.frontier.seen)
     }
 
-    /// All that a short path has to check for each need, in a clear shard.
+    /// All that a short path has to check for each need, in a clear shard. Where this says no, it must ask the gate.
     fn passes_when_clear(&self, need: Need) -> bool {
         match need {
             Need::Read(caller) => self.plainly_covers(&caller.token) && !self.slot.object.may_be_in_doubt(),
@@ -124,6 +180,10 @@ impl<O: Object> Visit<'_, O> {
                     || self.plainly_covers(&caller.token) && request.answered.is_none()
             }
             Need::Merge(author) => self.covers(author),
+            Need::Propose => true,
+            Need::BuildOn(turn) => turn == self.slot.head.turn,
+            // A shard is clear again long before a loss or a restart has ceased to matter to these.
+            Need::GiveUp(..) | Need::Witness | Need::Id(_) | Need::NewId(_) => false,
         }
     }
 }
