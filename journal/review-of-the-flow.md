@@ -37,8 +37,21 @@ With the third option the same flush had no failure.
 
 **A resend was acknowledged without the copy that it needed,** [as a search had found](sums-and-checkouts-in-a-flow.md). It is now refused.
 
-**A resend whose id is collected is still acknowledged with no new copy, and its item is not put in doubt.** An old row that every replica has raises none.
-So an earlier add that the first copy knew only by its lost dot shows in full, in formats 5 and 6. `known_issue_a_collected_edit` has it. It is open.
+**A resend whose id was collected was acknowledged with no new copy.** So an earlier add that the first copy knew only by its lost dot showed in full.
+The first copy's row is still there, since it waits for that dot. Only a guard from format 4, whose late copies cannot tell a batch's parts apart, held the new copy back.
+
+| Option | |
+|---|---|
+| Put the item in doubt | An old row that every replica has raises none, since no replica has the dots that it lacks. A young row's doubt ends for the same reason once all peers have answered. So it would mend nothing |
+| Refuse the resend | The session is told, but everybody still reads the add in full |
+| **Make the new copy, from format 6 on** | No new rule for merging. A copy that crosses a collection is already a duplicate where its first stands, and is spent by the id's mark elsewhere |
+
+Two cases are refused, and the add then shows in full. The first gets `id_expired`: an id that a node made leaves no mark, so a part whose first copy is bought or summed would dispute its item.
+The second gets `token_too_old`: the edit has stopped waiting, as it does once the shard has passed a hole in a log, and nothing tells how much it took.
+A resend whose needed copy does not fit into a full list used to be acknowledged too, and now gets `too_large`.
+
+After `id_expired` the three libraries keep the edit's first token, which needs the lost dot. After any other refusal they give up the rescue. Either way the session's call fails, and shows no list.
+`resends.rs` has the tests. No search covers the two refusals by name, and no test runs this through real nodes or a library.
 
 **The test of a thousand incarnations ran for minutes.** Its edits had ids of one millisecond, and a list with many retirements marks each id by its time and 16 bits.
 With ids of different times it takes 4 s, and 3 KB beside 3 bytes for each id.

@@ -14,6 +14,7 @@ mod oracle;
 mod outboxes;
 mod promises;
 mod replica;
+mod resends;
 mod rules;
 mod search;
 mod seen;

@@ -363,27 +363,3 @@ fn a_resent_decrease_takes_its_resent_add_or_is_refused() {
         assert_eq!(resent.map(|_| west.shown().quantity("milk") - bobs as i64), due);
     }
 }
-
-/// The same, but the later edit is collected before the resends. Without that, 2 and 0 show.
-#[test]
-fn known_issue_a_collected_edit_misses_its_resent_add_and_raises_no_doubt() {
-    for last in [Edit::Change { item: "milk", by: -3 }, Edit::Remove { item: "milk" }] {
-        let ([mut west, mut east], mut token) = ([1, 2].map(Replica::list_of_format_6), Token::default());
-        let (add, last) = (change(1, 5), sealed(99, &[last]));
-        send(&mut east, &add, &mut token);
-        let first_answer = token.clone();
-        for serial in 2..40 {
-            send(&mut east, &sealed(serial, &[Edit::Add { item: "eggs", quantity: 1 }]), &mut token);
-        }
-        let before = token.clone();
-        send(&mut west, &last, &mut token);
-        let cut = Cut { seen: west.have.clone(), ids_before: 200, unsummed: Some(256), ..Cut::default() };
-        west.take(&Entry { cut: Some(cut), ..west.entry() });
-
-        let after = Vec::from_iter(add.id);
-        west.submit(&EditRequest { answered: Some(first_answer.into()), ..add }, &Token::default()).unwrap();
-        west.submit(&EditRequest { answered: Some(token.into()), after, ..last }, &before).unwrap();
-        assert_eq!(west.shown().quantity("milk"), 5);
-        assert!(!west.object.is_in_doubt(&Default::default(), None));
-    }
-}

@@ -1,0 +1,147 @@
+//! A session resends an add whose only copy is lost, and then a later edit that is already collected.
+//! That one knows the add only by its lost dot, since its token had no room for the name.
+
+use trellis_lattice::list::{Edit, Operation};
+use trellis_lattice::{Cut, EditRequest, Object, Rejected, Seen, Token, Writer};
+
+use crate::carried::{change, send};
+use crate::replica::{Entry, Replica, sealed};
+
+const DECREASE: Edit = Edit::Change { item: "milk", by: -3 };
+const REMOVE: Edit = Edit::Remove { item: "milk" };
+const TEA: Edit = Edit::Add { item: "tea", quantity: 7 };
+/// Each with what it leaves of milk 5.
+const TAKERS: [(Edit, i64); 3] = [(DECREASE, 2), (REMOVE, 0), (Edit::Set { item: "milk", quantity: 1 }, 1)];
+
+/// What a collection keeps of the later edit's id.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kept {
+    Whole,
+    Mark,
+    Watermark,
+}
+
+struct Rescue {
+    west: Replica,
+    /// Has the add's first copy.
+    lost: Replica,
+    add: EditRequest,
+    later: EditRequest,
+    token_of_later: Token,
+}
+
+impl Rescue {
+    fn new(edits: &[Edit], kept: Kept) -> Self {
+        let ([mut west, mut lost], mut token) = ([1, 2].map(Replica::list_of_format_6), Token::default());
+        let (mut add, mut later) = (change(1, 5), sealed(99, edits));
+        match kept {
+            Kept::Whole => later.writer = Some(Writer(1)),
+            Kept::Mark => {}
+            Kept::Watermark => {
+                (later.id, later.is_first_copy) = (later.id.map(|it| it.made_by_a_node()), true);
+            }
+        }
+        send(&mut lost, &add, &mut token);
+        add.answered = Some(token.clone().into());
+        for serial in 2..40 {
+            send(&mut lost, &sealed(serial, &[Edit::Add { item: "eggs", quantity: 1 }]), &mut token);
+        }
+        let token_of_later = token.clone();
+        send(&mut west, &later, &mut token);
+        let (answered, after) = (Some(token.into()), Vec::from_iter(add.id));
+        let later = EditRequest { answered, after, is_first_copy: false, ..later };
+        west.old_ids_before = 200;
+        let mut rescue = Self { west, lost, add, later, token_of_later };
+        rescue.collect(256, Seen::NONE);
+        rescue
+    }
+
+    /// No row waits for the `retired` dots afterwards.
+    fn collect(&mut self, unsummed: u32, retired: Seen) {
+        let (seen, turn, unsummed) = (self.west.have.clone(), self.west.turn, Some(unsummed));
+        let cut = Cut { seen, turn, ids_before: 200, unsummed, retired, ..Cut::default() };
+        self.west.take(&Entry { cut: Some(cut), ..self.west.entry() });
+    }
+
+    /// Says whether the later edit has got a new copy.
+    fn resend(&mut self) -> Result<bool, Rejected> {
+        self.west.submit(&self.add, &Token::default()).unwrap();
+        self.west.submit(&self.later, &self.token_of_later).map(|it| it.1.is_some())
+    }
+
+    fn milk_and_tea(&mut self) -> (i64, i64) {
+        assert!(!self.west.object.is_in_doubt(&self.west.have, None));
+        (self.west.shown().quantity("milk"), self.west.shown().quantity("tea"))
+    }
+}
+
+#[test]
+fn a_collected_edit_takes_its_resent_add_and_counts_once() {
+    for kept in [Kept::Whole, Kept::Mark, Kept::Watermark] {
+        for (taker, milk) in TAKERS {
+            for (edits, tea) in [(&[taker][..], 0), (&[TEA, taker], 7)] {
+                let mut rescue = Rescue::new(edits, kept);
+                let mut peer = rescue.west.clone();
+                assert_eq!(rescue.resend(), Ok(true), "{edits:?}, {kept:?}");
+                assert_eq!(rescue.resend(), Ok(false), "one new copy will do");
+                peer.merge(&rescue.west);
+                assert_eq!(peer.shown(), rescue.west.shown());
+                for unsummed in [256, 0, 0, 0] {
+                    assert_eq!(rescue.milk_and_tea(), (milk, tea), "{edits:?}, {kept:?}");
+                    rescue.collect(unsummed, Seen::NONE);
+                }
+                assert_eq!(rescue.milk_and_tea(), (milk, tea), "{edits:?}, {kept:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_add_counts_once_beside_a_new_copy_if_its_first_turns_up() {
+    for (taker, milk) in TAKERS {
+        let mut rescue = Rescue::new(&[taker], Kept::Mark);
+        assert_eq!(rescue.resend(), Ok(true));
+        rescue.west.merge(&rescue.lost);
+        assert_eq!(rescue.milk_and_tea(), (milk, 0), "{taker:?}");
+    }
+}
+
+/// A watermark cannot say that the tea has counted, so there the resend is refused.
+#[test]
+fn the_bought_part_of_a_collected_batch_does_not_count_again() {
+    for kept in [Kept::Whole, Kept::Mark, Kept::Watermark] {
+        let mut rescue = Rescue::new(&[TEA, DECREASE], kept);
+        let checkout = Operation::Checkout { shopper: "ann", round: 0 }.encode();
+        rescue.west.take(&Entry { operation: Some(checkout), ..rescue.west.entry() });
+        rescue.collect(256, Seen::NONE);
+        let due = match kept {
+            Kept::Watermark => (Err(Rejected::IdExpired(100)), (5, 0)),
+            _ => (Ok(true), (2, 0)),
+        };
+        assert_eq!((rescue.resend(), rescue.milk_and_tea()), due, "{kept:?}");
+    }
+}
+
+/// As when the add was in a hole of a log, which the shard has since passed.
+#[test]
+fn a_collected_edit_that_has_stopped_waiting_is_not_acknowledged_beside_its_resent_add() {
+    for (taker, _) in TAKERS {
+        let mut rescue = Rescue::new(&[taker], Kept::Whole);
+        rescue.collect(256, rescue.lost.have.clone());
+        assert_eq!(rescue.resend(), Err(Rejected::TokenTooOld), "{taker:?}");
+    }
+}
+
+#[test]
+fn a_collected_edit_that_has_taken_its_add_is_acknowledged() {
+    for (taker, milk) in TAKERS {
+        let mut rescue = Rescue::new(&[taker], Kept::Whole);
+        rescue.west.merge(&rescue.lost);
+        for unsummed in [256, 0, 0, 0] {
+            rescue.collect(unsummed, Seen::NONE);
+            let resent = rescue.west.submit(&rescue.later, &rescue.token_of_later);
+            assert_eq!(resent.map(|it| it.1.is_some()), Ok(false), "{taker:?}");
+            assert_eq!(rescue.milk_and_tea(), (milk, 0));
+        }
+    }
+}
