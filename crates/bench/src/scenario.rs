@@ -3,6 +3,7 @@
 //! `scenarios/peak.toml` explains each field. Another scenario can name it as its `base`, and say only what differs.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -112,6 +113,10 @@ pub struct Generator {
     // comparable. Turn it on to reach a high rate on one machine, as slice.toml does. See journal/yardstick.md.
     /// Each thread sends for one region only.
     pub by_region: bool,
+    // A longer turn gives a small run messages as large as the peak's, and adds half of itself to every wait. Left out
+    // for any figure of waits. Set it to profile on a few cores, as `scripts/profile` does. See journal/yardstick.md.
+    /// How often a thread wakes to send and to check, if not twice a millisecond.
+    pub turn_us: Option<NonZeroU16>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

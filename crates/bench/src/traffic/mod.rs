@@ -45,7 +45,7 @@ use stranded::{Stage, Stranded};
 /// A thread that is behind still reads its answers after this many calls.
 const CALLS_PER_TURN: usize = 256;
 /// Waking for every call and answer would cost several times as much as the calls do. The pause is part of the waits.
-const SHORTEST_TURN: Duration = Duration::from_micros(500);
+const USUAL_TURN_US: u16 = 500;
 
 /// A call that is ready to go.
 struct Draft {
@@ -169,6 +169,9 @@ pub async fn drive(scene: &Scene<'_>, thread: Thread) -> Result<Driven> {
 impl Traffic<'_> {
     async fn run(mut self) -> Driven {
         let scene = self.scene;
+        let turn = Duration::from_micros(
+            self.plan.scenario.generator.turn_us.map_or(USUAL_TURN_US, u16::from).into(),
+        );
         let cpu_before = thread_cpu();
         let (mut finished, mut cpu_reported) = (Vec::new(), cpu_before);
         let mut next_report = Duration::from_secs(1);
@@ -190,7 +193,7 @@ impl Traffic<'_> {
             self.messages.flushed();
             run_connections().await;
             if wake > now {
-                sleep_until(self.start + now + SHORTEST_TURN);
+                sleep_until(self.start + now + turn);
                 run_connections().await;
             }
             tokio::select! {
