@@ -37,11 +37,6 @@ impl Departed {
         self.latest.push(last);
     }
 
-    /// Whether it can tell of every dot.
-    pub fn is_exact(&self) -> bool {
-        self.earlier.is_none()
-    }
-
     /// None if the record cannot tell.
     pub fn has(&self, dot: Dot) -> Option<bool> {
         if let Some(last) = self.latest.iter().find(|it| it.origin == dot.origin) {

@@ -44,18 +44,11 @@ pub(super) struct Passed {
 
 impl Passed {
     /// A collection of format 5 raises no watermark, which would also cover ids that are yet to come.
-    /// The ids that nodes made still raise one, unless they are to be marked.
-    pub fn of(
-        &Row { age, id, is_listed, binding, kind, .. }: &Row,
-        is_of_format_5: bool,
-        marks_nodes_ids: bool,
-    ) -> Option<Self> {
+    pub fn of(&Row { age, id, is_listed, binding, kind, .. }: &Row, is_of_format_5: bool) -> Option<Self> {
         let is_listed = is_listed || is_of_format_5 && age.millis() > Some(0);
         let age = match age {
             // Its first copy may yet come from a disk that was given up.
-            Age::DatedByANode(millis)
-                if marks_nodes_ids || binding.notes().contains(Notes::REPEATS_A_NODES_ID) =>
-            {
+            Age::DatedByANode(millis) if binding.notes().contains(Notes::REPEATS_A_NODES_ID) => {
                 Age::Dated(millis)
             }
             age => age,

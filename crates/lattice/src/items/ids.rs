@@ -2,8 +2,7 @@
 //!
 //! An id with a writer is kept whole, so its repeat is acknowledged. Any other is kept as its time and 16 bits, so its
 //! repeat is refused, also if that has gained a writer. An id that is not here never counted, however old it is.
-//! An id that a node made is never a late first copy, so one watermark does for all those. From format 6 that ends once
-//! the object has no exact [record](super::departed) of what it retired, since only its id may then tell an old disk's row.
+//! An id that a node made is never a late first copy, so one watermark does for all those.
 //!
 //! For room, the oldest whole ids are cut down to 16 bits too. After 30 days, or behind a million later ones, an id leaves
 //! only its time, and such times melt into a few stretches. Any id from those is refused.

@@ -15,6 +15,7 @@ mod outboxes;
 mod promises;
 mod replica;
 mod resends;
+mod returned;
 mod rules;
 mod search;
 mod seen;

@@ -342,7 +342,7 @@ impl<O: Object> Visit<'_, O> {
             || self.slot.has_retired() && self.slot.object.idle_origins() > most
     }
 
-    fn is_dead(&self, dot: Dot) -> bool {
+    pub fn is_dead(&self, dot: Dot) -> bool {
         dot.is_edit() && self.replica.lives.all().iter().all(|it| it.origin != dot.origin)
     }
 

@@ -254,6 +254,7 @@ impl<O: Object> Visit<'_, O> {
     /// To drop the entry would do, but for disks that were put back without a sign. Those can hide a commit, and the item would be won again.
     /// So it is dropped only if it might miss its session's edits, or run twice.
     fn run_afresh(&mut self, entry: &Entry) {
+        self.object_to_returned_edits();
         // The edits that the lost turns had agreed on are among these, if any replica has them.
         let merged = self.cx.bytes(|out| self.slot.object.unagreed(out));
         if self.slot.object.agree(&merged).is_err() || !self.agree_on_edits_of(entry) {

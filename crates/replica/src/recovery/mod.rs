@@ -24,6 +24,7 @@
 //! Those go into the record of [`losses`]. If neither happens, no copy is left, and only an operator ends the wait
 //! ([`Replica::accept_loss`]). The object then takes its [`logged_turns`], passes over its [`outliving`] outcomes, and begins a
 //! new [`lineage`]. Ids from before that are [`given_up`], and tokens are told by their [`epochs`].
+//! An old disk's [`returned_edits`] are disputed.
 
 pub mod acceptance;
 pub mod acknowledged;
@@ -54,6 +55,7 @@ pub mod readable;
 pub mod rejoin;
 mod remains;
 pub mod replay;
+mod returned_edits;
 pub mod salvage;
 pub mod scrub;
 mod stranded;

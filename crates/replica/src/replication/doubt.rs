@@ -19,6 +19,7 @@ pub struct SoughtCopies {
 impl<O: Object> Visit<'_, O> {
     /// For a request that came at that time. With all peers in reach, it asks whether any has the copies.
     pub fn is_in_doubt(&mut self, operation: Option<&[u8]>, arrived: Duration) -> bool {
+        self.object_to_returned_edits();
         let is_in_doubt =
             |it: &mut Self| it.slot.object.is_in_doubt(it.replica.stability.everywhere(), operation);
         if !is_in_doubt(self) {
