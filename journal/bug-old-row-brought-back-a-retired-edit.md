@@ -11,7 +11,7 @@ The other direction had the same mistake: a replica without its base now takes n
 
 To drop such edits at once was rejected: an empty disk refills too, and one cut would then lose an edit that had not spread.
 
-**Left.** Once every replica has lost its base, a refill ends with no `have` that counts the edit. That is `limit_a_removed_item_comes_back`.
+**Left.** Once every replica has lost its base, a refill ends with no `have` that counts the edit. Its item is then [disputed](removed-item-on-an-old-disk.md).
 
 **Tests.** The two in `repair/old_edits.rs`.
 

@@ -1,6 +1,6 @@
 # Removed and retired edits came back when a loss was accepted
 
-Status: fixed but for [one limit](../docs/faults.md), which no rule can decide from what the disks hold.
+Status: fixed. One case cannot be decided from what the disks hold, and was open until [it became a dispute](removed-item-on-an-old-disk.md).
 
 ## How it showed
 
@@ -21,7 +21,7 @@ copy from before a retirement passes for retired if that progress covers it. An 
 
 A salvaged object with an edit that may be retired is no longer merged whole. Its edits are weighed one by one.
 
-**Still open:** if the row is whole and every base that its node has written since that edit has rotted, and no other replica is up to date, the edit is
+**Left open at the time:** if the row is whole and every base that its node has written since that edit has rotted, and no other replica is up to date, the edit is
 kept. So a removed item can come back with `accept-loss`. These two histories leave the same bytes on every disk:
 
 1. East takes "add eggs", and its disk is copied. The add spreads, is removed and collected, and its origin is retired.
@@ -40,7 +40,7 @@ fills up, and would then drop new edits.
 `a_removed_item_does_not_come_back_from_a_whole_old_disk_when_a_loss_is_accepted` and
 `a_removed_item_does_not_come_back_from_an_old_disk_though_the_log_forgets_what_was_retired` in `crates/sim/tests/bugs/holes.rs`, and
 `an_edit_that_may_be_retired_is_not_salvaged_from_a_fetched_object_after_a_loss` in `crates/replica/src/disk/salvage.rs`.
-`limit_a_removed_item_comes_back` shows the limit, which format 6 [narrows](removed-item-on-an-old-disk.md).
+Where no rule can decide, the item is now [disputed](removed-item-on-an-old-disk.md).
 
 ## Cost
 

@@ -31,7 +31,7 @@ A collection goes by the notes, so they must mean the same whenever a row came. 
 To keep 32 bits of each id would let a merge spend the copy, with no dispute. That takes 2 more bytes for every edit of 30 days, and does nothing for sums.
 
 [Counters](bug-counter-counted-a-late-copy.md) came later. Edits that were made in format 4 are not noted.
-[An old disk's edits after `accept-loss`](../crates/sim/tests/bugs/holes.rs) (`limit_a_removed_item_comes_back`) are disputed too if they had ids. One that had none is a first copy, and nothing in the list says that it was seen.
+[An old disk's edits after `accept-loss`](../crates/sim/tests/bugs/holes.rs) are disputed too if they had ids. One that had none is a first copy, and nothing in the list says that it was seen. The last way below [was built later](removed-item-on-an-old-disk.md).
 
 ## What stays
 

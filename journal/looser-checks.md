@@ -31,7 +31,7 @@ A fourth took several of them back, and read [from 7b1b53bb](#checks-and-promise
 - **`stale_token` beside a dispute** (`crates/lattice/tests/lattice/world.rs`). A dispute of any item excused it, which could hide the needless refusal of an edit of another item. **Taken back:** the request must touch the disputed item.
 - **Two tests have narrower inputs.**
   - `an_id_that_a_node_made_leaves_only_a_watermark` (`writers.rs`) sends only first copies, so repeats are no longer held to its 100 bytes. **Justified:** a dispute needs their marks, which fall under the cap on ids.
-  - `limit_a_removed_item_comes_back` (`crates/sim/tests/bugs/holes.rs`) has an add without an id. **Justified:** the old story stays, and demands a dispute.
+  - The story of [a removed item on an old disk](removed-item-on-an-old-disk.md) has an add without an id. **Justified:** the old story stays, and both now demand a dispute.
 - **The 3,000 fixed seeds** (`crates/sim/src/feature.rs`). About a quarter now draw `overload`, `upgrade` or `apps`, under which shedding is allowed or less is checked. Those ran only besides before. **Justified** by the new mixtures, but it is a trade. **Taken back:** CI now runs 4,000.
 - **`import_search.rs`** (`crates/lattice/tests/lattice`). An item that was once withheld is held only between the cluster's own adds and all that were untaken until then, a needless doubt passes after it, and a second run behind a doubt need only leave quantities alone. It could hide an import that withholds too much. Its odd histories, which are new, may end in needless doubts, as long as under a fifth of their imports are in doubt. Its second restore, also new, stops at any doubt and does not count it. **Justified in part:** an import may name what it cannot bring, but may count nothing twice.
 - **The audit's `overload`** (`tests/audit/stories.py`, `rival.py`) starves by a rival in place of signals. Share, period and rules are the same. No profile now has a flood under rapid stops, which gave late answers. **Justified** by the recorded profile, in which the signals kept one thread from ever running. A real CPU quota was not tried.
