@@ -62,7 +62,7 @@ These twelve, in this order, explain most of the design.
 | [seeds-of-lost-outcomes](seeds-of-lost-outcomes.md) | Six failing seeds, traced |
 | [seen-by-the-answers](seen-by-the-answers.md) | Judging "seen" by the answers |
 | [two-seeds-of-counting](two-seeds-of-counting.md) | Two seeds of 0a842926 that looked like miscounts |
-| [what-an-entry-carries](what-an-entry-carries.md) | Letting an entry's rows prevail over a replica's, and recording which origins a list has retired |
+| [what-an-entry-carries](what-an-entry-carries.md) | Letting an entry's rows prevail over a replica's, saving an edit that a run of shadows skipped, and recording which origins a list has retired |
 | [own-harm-and-others](own-harm-and-others.md) | Telling a disk's own harm from what it has heard of, lists that were called lost, and the other failures of 40,000 seeds |
 | [flapping-ways-were-marked](flapping-ways-were-marked.md) | Why a way that loses heartbeats is no longer marked as blocked |
 | [waiting-beside-one-harmed-disk](waiting-beside-one-harmed-disk.md) | Waiting for an operator beside one harmed disk |

@@ -38,10 +38,31 @@ are now gone, so it is counted (`entries_differed`) and logged, in any format. T
 **Writing the story found a loss.** A replica made its shadows on a peer's answer that it had nothing. The peer had since restarted on its real disk, with an earlier edit.
 The later shadow's number covered that, and it was never saved. A replica now asks again after it has learnt of any restart.
 
-**Still open:** if that disk returns after the shadows are made, its edit stays lost. The loss is reported, as that of a predecessor. A vector cannot have a gap, origins have no
-spare bit for a second run of shadows, and under a fresh dot the edit would escape the removals that saw it and do not name it.
-The next thing to try is to issue it as a repeat under its id, as a client could. The record of losses proves that a shadow's direct predecessor was never saved. It says nothing of the ones before that,
-and a repeat of an id-less edit that was saved, removed and collected would come back. So the record would need the numbers that each run of shadows has skipped.
+## The edit that a run skipped
+
+If that disk returned after the shadows were made, its edit still stayed lost. A vector cannot have a gap, so the later shadow's number covered it. Two things were needed: a dot for it, and a way to know that it had not been saved.
+
+| Its dot | Verdict |
+|---|---|
+| Its own | Its lost predecessor would pass for merged. That only moves the hole |
+| A fresh one, as a client's repeat has | The first plan, and only reasoned. It escapes the removals and decreases that saw it and do not name it. Those are the rule here: its node's later edits need no token |
+| An origin for each such edit | A hole of a thousand edits would leave a thousand origins in the list's vector |
+| **Another run of shadows** | Chosen. Whoever saw the dot has seen it, and whoever saw only the first run has not |
+
+This entry used to say that origins have no spare bit for a second run. They need none. A run flips some of three random bits, and the rules ask only whether one origin stands for another, never which one a shadow came from.
+Two incarnations of a node are then told apart by 44 bits in place of 47. A long pile's tally used to file each span twice, once for its shadows. It now looks them up when a shadow comes, so eight runs cost nothing until then.
+
+| Was it saved? | Used |
+|---|---|
+| The list has its row, lists its id, or has forgotten no id of that age | First. It needs no record |
+| The record of losses has the numbers that each run has skipped, about 35 bytes for each gap | Once the list has collected. Ids that nodes made leave only a watermark, so a skipped add looks just like one that was saved and bought |
+| Neither: the run is from before format 6, or two replicas made it in two ways | The edit is merged as a possible repeat, which disputes its item |
+
+`trellis import` had the same hole, since a folder's own shadows passed for merged. Those of the same history now take this path too.
+
+**What is left.** There are eight runs. The ninth disk in a row that returns with edits earlier than all the others' loses them, and that loss is reported.
+A skip is noted in memory, told to the peers at once, and stored with the next checkpoint. If its maker dies before both, and a disk returns after the list has collected, that edit can pass for saved.
+An import from another history, or where nothing tells, still takes a skipped shadow for merged, and exits with 3 for the folder's damage. The history checker knows no disputes, so only a unit test shows that one.
 
 ## The edit that passed for retired
 

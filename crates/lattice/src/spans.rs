@@ -23,14 +23,20 @@ impl Span {
     /// Whoever has seen a dot has seen its [shadow](Dot::shadow).
     #[inline]
     pub fn has(self, dot: Dot) -> bool {
-        (self.origin == dot.origin || self.origin == dot.origin.original())
-            && (self.after + 1..=self.last).contains(&dot.number)
+        self.origin.stands_for(dot.origin) && (self.after + 1..=self.last).contains(&dot.number)
     }
 
-    /// Itself, and the span of its dots' shadows.
+    /// Itself, and the spans of its dots' shadows.
     pub(crate) fn with_shadows(self) -> impl Iterator<Item = Self> {
-        let origin = self.last_dot().shadow().origin;
-        [self].into_iter().chain((origin != self.origin).then_some(Self { origin, ..self }))
+        let shadows = self.last_dot().shadows().filter(move |it| it.origin != self.origin);
+        [self].into_iter().chain(shadows.map(move |it| Self { origin: it.origin, ..self }))
+    }
+
+    /// The same for the runs that `seen` names. There is nearly always none.
+    pub(crate) fn with_shadows_in(self, seen: &Seen) -> impl Iterator<Item = Self> {
+        let shadows =
+            seen.iter().filter(move |it| it.origin != self.origin && self.origin.stands_for(it.origin));
+        [self].into_iter().chain(shadows.map(move |it| Self { origin: it.origin, ..self }))
     }
 }
 
@@ -81,7 +87,7 @@ impl Spans {
 
     pub fn around(&self, dot: Dot) -> Option<Span> {
         let find = |origin| self.0.get(self.0.partition_point(|it| it.last_dot() < Dot { origin, ..dot }));
-        [dot.origin, dot.origin.original()].into_iter().filter_map(find).find(|it| it.has(dot)).copied()
+        dot.origin.with_originals().filter_map(find).find(|it| it.has(dot)).copied()
     }
 
     pub fn extend(&mut self, spans: impl IntoIterator<Item = Span>) {

@@ -13,6 +13,9 @@ impl Origin {
     pub const RETIRED: Self = Self(u64::MAX);
     /// No replica may draw an origin with this bit.
     pub const SHADOW_BIT: u64 = 1 << 47;
+    /// The origins of an edit's [shadows](Dot::shadows) differ in these. Two incarnations differ in the 44 bits below them too.
+    const RUN_BITS: u64 = 7 << Self::RUN_SHIFT;
+    const RUN_SHIFT: u32 = 44;
     /// Of every item that `trellis-migrate` has converted.
     pub const MIGRATED: Self = Self(1);
     /// The top 16 bits of a replica's origin are its node. Those that an import makes have these.
@@ -36,7 +39,25 @@ impl Origin {
         self.0 & Self::SHADOW_BIT != 0 && self != Self::RETIRED
     }
 
-    /// The one whose shadow it is, or else itself.
+    /// Whether whoever saw a dot of this origin has seen the dot of `other` with the same number: it is the same, or its shadow.
+    #[inline]
+    pub(crate) fn stands_for(self, other: Self) -> bool {
+        self == other || (self.0 ^ other.0) & !Self::RUN_BITS == Self::SHADOW_BIT && other.is_shadow()
+    }
+
+    /// Itself, and if it is a shadow, every origin that [stands for](Self::stands_for) it. It does not tell which one made the edits.
+    #[inline]
+    pub(crate) fn with_originals(self) -> impl Iterator<Item = Self> {
+        let originals = self.original().in_each_run().take_while(move |_| self.is_shadow());
+        [self].into_iter().chain(originals)
+    }
+
+    #[inline]
+    fn in_each_run(self) -> impl Iterator<Item = Self> {
+        (0..=Self::RUN_BITS >> Self::RUN_SHIFT).map(move |run| Self(self.0 ^ run << Self::RUN_SHIFT))
+    }
+
+    /// The one whose first run of shadows it would be, or itself if it is no shadow.
     #[inline]
     pub(crate) fn original(self) -> Self {
         if self.is_shadow() { Self(self.0 & !Self::SHADOW_BIT) } else { self }
@@ -64,6 +85,19 @@ impl Dot {
     /// An edit that saw a dot has seen its shadow, but a state that has the shadow does not have the dot.
     pub fn shadow(self) -> Self {
         Self { origin: Origin(self.origin.0 | Origin::SHADOW_BIT), ..self }
+    }
+
+    /// The dots of which it may be the shadow. Any of them has the same [`shadows`](Self::shadows).
+    pub fn originals(self) -> impl Iterator<Item = Self> {
+        self.origin.with_originals().skip(1).map(move |origin| Self { origin, ..self })
+    }
+
+    /// Its [shadow](Self::shadow) in each *run*, beginning with that one. A shadow has no others.
+    ///
+    /// A run's numbers only rise. So an edit that turns up after a later one of its origin was saved needs another run.
+    pub fn shadows(self) -> impl Iterator<Item = Self> {
+        let runs = self.shadow().origin.in_each_run().filter(move |it| self.origin.stands_for(*it));
+        runs.map(move |origin| Self { origin, ..self })
     }
 }
 

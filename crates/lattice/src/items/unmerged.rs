@@ -7,7 +7,7 @@ use crate::wire::{Origins, Reader};
 use crate::{Dot, EditId, Recent, Submission};
 
 /// Their bindings cannot be read without their author.
-fn rows(change: &[u8]) -> impl Iterator<Item = (&[u8], Row<'_>)> {
+pub(super) fn rows(change: &[u8]) -> impl Iterator<Item = (&[u8], Row<'_>)> {
     let mut reader = Reader(change);
     std::iter::from_fn(move || {
         let (item, content) = (reader.sized().ok()?, reader.sized().ok()?);

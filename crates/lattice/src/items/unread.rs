@@ -130,7 +130,9 @@ impl Items {
         }
         let (mut seen, mut passed) = (Seen::NONE, 0);
         let is_own = |dot: Dot| terms.own.is_some_and(|own| own.spans.around(dot).is_some());
-        let has_no_shadow = |last: &Dot| self.seen.merged.get(last.shadow().origin) == 0;
+        let has_no_shadow = |last: &Dot| {
+            !self.seen.merged.iter().any(|it| it.origin.is_shadow() && last.origin.stands_for(it.origin))
+        };
         for last in self.seen(Point::Merged).iter().filter(|it| !saw.has(*it)).filter(has_no_shadow) {
             let span = Span { origin: last.origin, after: saw.get(last.origin), last: last.number };
             let mut dots = pile.within(span).map(|row| row.dot).enumerate().peekable();

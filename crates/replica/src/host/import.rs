@@ -151,10 +151,11 @@ impl<O: Object> Visit<'_, O> {
         {
             (result, other) = (compare(logged, object), object);
         }
-        let Lacked { delta, edits, taken, withheld, left_out, still_claimed, lacks_erase, doubt, .. } =
+        let Lacked { delta, mut edits, taken, withheld, left_out, still_claimed, lacks_erase, doubt, .. } =
             result;
         let newest = foreign.logged.as_deref().unwrap_or(foreign);
         let brings_steps = !delta.is_empty() && !self.kinship(newest, import).has_their_steps;
+        let before = self.slot.seen().clone();
         if !delta.is_empty() {
             self.check_room()?;
             let fetched = Fetched {
@@ -174,6 +175,9 @@ impl<O: Object> Visit<'_, O> {
             self.merge_fetched(&fetched, None).map_err(|_| Refusal::Invalid)?;
             self.log(&Record::Fetched(Box::new(fetched)));
             self.touch();
+        }
+        if relation.is_same_history && doubt.is_none() && !lacks_erase {
+            edits += self.import_skipped_shadows(other, &before)?;
         }
         let mut view = Vec::new();
         self.slot.object.view(Point::Merged, &mut view);
@@ -196,6 +200,18 @@ impl<O: Object> Visit<'_, O> {
         let (origin, position) = (self.replica.origin, self.slot.head.position);
         let touch = Dot { origin, number: self.slot.seen().get(origin) };
         Ok(self.once_agreed(import.unagreed.get_or_init(|| Unagreed { touch, position, imported })))
+    }
+
+    fn import_skipped_shadows(&mut self, folder: &O, before: &Seen) -> Result<u64, Refusal> {
+        if !folder.seen(Point::Merged).iter().any(|it| it.origin.is_shadow()) {
+            return Ok(0);
+        }
+        self.check_room()?;
+        let saved = self.save_skipped_shadows_of(folder, before).map_err(|_| Refusal::Invalid)?;
+        if saved > 0 {
+            self.touch();
+        }
+        Ok(saved)
     }
 
     fn once_agreed(&mut self, Unagreed { touch, position, imported }: &Unagreed) -> Option<Imported> {

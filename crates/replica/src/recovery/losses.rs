@@ -88,6 +88,11 @@ fn hash_with(shard: ShardId, key: &Key, origin: Origin) -> u64 {
     xxh3_64_with_seed(&origin.0.to_le_bytes(), hash(shard, key))
 }
 
+/// Under which [`LossDetails::found_through`] has the number of the shadow before this one.
+fn hash_of_skip(run: u64, shadow: &Dot) -> u64 {
+    xxh3_64_with_seed(&shadow.number.to_le_bytes(), run)
+}
+
 /// As it is sent and stored. It only grows, apart from the bounds, so replicas can merge it in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LossRecord {
@@ -116,6 +121,8 @@ pub struct LossDetails {
     found_through: BTreeMap<u64, u64>,
     /// Acknowledged edits that no replica has, each with the hash of its object's key, and whether it has since been
     /// found or given up. Under [`ANY_OBJECT`], it is only known that edits up to this one may be lost.
+    ///
+    /// Under the hash of a key and an origin are the shadows that [follow a skip](Losses::note_skip), and those are no loss.
     missing: BTreeMap<(u64, Dot), bool>,
 }
 
@@ -259,6 +266,30 @@ impl Losses {
         if self.details.missing.len() > count {
             self.reindex();
         }
+    }
+
+    /// A run of [shadows](super::shadows) has gone from the number `after` straight to this one. A run's first follows 0.
+    pub fn note_skip(&mut self, key: &Key, after: u64, shadow: Dot) {
+        let run = hash_with(self.shard, key, shadow.origin);
+        self.details.missing.insert((run, shadow), true);
+        self.details.note_found(hash_of_skip(run, &shadow), after);
+        self.reindex();
+    }
+
+    /// For a shadow that its run covers. None if the run was made before format 6, or in two ways.
+    pub fn was_skipped(&self, key: &Key, shadow: Dot) -> Option<bool> {
+        let run = hash_with(self.shard, key, shadow.origin);
+        let at = |number| (run, Dot { number, ..shadow });
+        let (mut last, mut is_skipped) = (None, false);
+        for ((_, next), _) in self.details.missing.range(at(0)..=at(u64::MAX)) {
+            let after = *self.details.found_through.get(&hash_of_skip(run, next))?;
+            if last.map_or(after > 0 && after >= shadow.number, |last| after < last) {
+                return None;
+            }
+            is_skipped |= after < shadow.number && shadow.number < next.number;
+            last = Some(next.number);
+        }
+        last.map(|_| is_skipped)
     }
 
     /// Returns whether the object has an edit that was missing.
@@ -507,7 +538,7 @@ impl<O: Object> Visit<'_, O> {
         let is_lost = |dot: &Dot| {
             dot.is_edit()
                 && !self.has(*dot)
-                && !self.has(dot.shadow())
+                && !dot.shadows().any(|it| self.has(it))
                 && !self.replica.losses.may_include(&self.slot.key, *dot)
         };
         let lost = seen.iter().filter(is_lost).collect();
@@ -590,6 +621,25 @@ mod tests {
         assert_eq!(here.merge(there.record().clone(), there.details().clone()), BTreeSet::from([key("a")]));
         assert!(here.merge(there.record().clone(), there.details().clone()).is_empty());
         assert!(!here.includes(&key("a"), dot(4)) && here.includes(&key("a"), dot(5)));
+    }
+
+    #[test]
+    fn it_tells_which_numbers_a_run_has_skipped_unless_the_run_was_made_in_two_ways() {
+        let (mut losses, shadow) = (Losses::new(SHARD), |number| dot(number).shadow());
+        let skipped =
+            |losses: &Losses, name| [1, 3, 4, 5, 7, 8].map(|it| losses.was_skipped(&key(name), shadow(it)));
+        losses.note_skip(&key("a"), 0, shadow(3));
+        losses.note_skip(&key("a"), 4, shadow(7));
+        assert_eq!(skipped(&losses, "a"), [true, false, false, true, false, false].map(Some));
+        assert_eq!(skipped(&losses, "b"), [None; 6]);
+        assert!(!losses.lacks_edits());
+
+        // This run was begun before format 6.
+        losses.note_skip(&key("b"), 4, shadow(7));
+        assert_eq!(skipped(&losses, "b"), [None, None, None, Some(true), Some(false), Some(false)]);
+
+        losses.note_skip(&key("a"), 0, shadow(8));
+        assert_eq!(skipped(&losses, "a"), [None; 6]);
     }
 
     #[test]

@@ -58,6 +58,7 @@ pub mod replay;
 mod returned_edits;
 pub mod salvage;
 pub mod scrub;
+mod shadows;
 mod stranded;
 pub mod succession;
 mod sweep;

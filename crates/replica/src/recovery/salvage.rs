@@ -19,10 +19,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::Storage;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen, changes_of_delta, shadow_of_change};
+use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen, changes_of_delta};
 
 use super::acknowledged::NotesAfterHoles;
 use super::replay::Chain;
+use super::shadows::Shadowed;
 use crate::catch_up::fetch::{Body, Fetched};
 use crate::disk::record::Record;
 use crate::host::context::Context;
@@ -517,12 +518,12 @@ impl Replica {
 }
 
 impl<O: Object> Visit<'_, O> {
-    fn is_salvaged(&self, change: &Change) -> bool {
+    pub(super) fn is_salvaged(&self, change: &Change) -> bool {
         // A mere doubt is no reason to merge it: if it is retired, it would count twice.
         let is_lost = self.replica.losses.includes(&self.slot.key, change.dot);
         self.slot.seen().has(change.dot)
             || self.has(change.dot) && !is_lost
-            || self.has(change.dot.shadow())
+            || self.shadowed(change) == Shadowed::Yes
             || self.may_have_retired(change.dot, &change.author)
     }
 
@@ -588,7 +589,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn salvage_alone(&mut self) {
         self.begin_salvage();
         let waiting: BTreeMap<_, _> = self.unmerged().map(|change| (change.dot, change.to_bytes())).collect();
-        waiting.values().for_each(|encoded| self.merge_as_shadow(&Change::from_bytes(encoded)));
+        self.merge_as_shadows(waiting.values().map(|encoded| Change::from_bytes(encoded)));
     }
 
     /// A difference fits as a whole or not at all, so its edits must also wait one by one.
@@ -639,14 +640,14 @@ impl<O: Object> Visit<'_, O> {
         // A provisional object cannot tell which edits it has had.
         let may_go_on = self.cx.can_write() && !self.replica.damage.is_provisional(&self.slot.key);
         let Some(since) = self.slot.busy().salvaging_since.filter(|_| may_go_on) else { return };
-        if self.may_mistake_retired_edits() {
+        if self.may_mistake_retired_edits() || self.awaits_record_of_skips() {
             return;
         }
         let (key, before) = (self.slot.key.clone(), self.slot.frontier(Point::Merged));
         let mut remains = self.replica.checkpoints.salvage.objects.remove(&key).unwrap_or_default();
         while self.merge_what_fits(&mut remains) {}
         if !remains.changes.is_empty() && self.is_the_rest_lost(&remains, since) {
-            remains.changes().for_each(|change| self.merge_as_shadow(&change));
+            self.merge_as_shadows(remains.changes());
             remains.changes.clear();
         }
         if !before.seen.covers(self.slot.seen()) {
@@ -679,6 +680,13 @@ impl<O: Object> Visit<'_, O> {
                 || remains.fetched.iter().any(|it| is_older(&it.seen) && it.seen.iter().any(is_unknown)))
     }
 
+    /// A disk that returns may get an object before it hears which edits the object's shadows have skipped.
+    fn awaits_record_of_skips(&self) -> bool {
+        let remains = self.replica.checkpoints.salvage.objects.get(&self.slot.key);
+        !self.replica.has_caught_up_for_salvage()
+            && remains.is_some_and(|it| it.changes().any(|change| self.needs_record_of_skips(&change)))
+    }
+
     /// Says whether there was anything.
     fn merge_what_fits(&mut self, remains: &mut Remains) -> bool {
         let before = remains.changes.len() + remains.fetched.len();
@@ -697,7 +705,9 @@ impl<O: Object> Visit<'_, O> {
 
     /// Says whether the object now has it.
     fn rescue(&mut self, change: &Change) -> bool {
-        let (dot, fits) = (change.dot, self.can_show_all(&change.author));
+        // One that may count twice must be worded anew, and so cannot keep its dot.
+        let may_repeat = !self.has(change.dot) && self.shadowed(change) == Shadowed::Unknown;
+        let (dot, fits) = (change.dot, self.can_show_all(&change.author) && !may_repeat);
         let is_new = !self.is_salvaged(change);
         let is_uncounted = !dot.origin.is_shadow() && dot >= self.replica.streams.next_of(dot.origin);
         // One that came by a fetch is logged too, so that a start counts it again.
@@ -792,21 +802,6 @@ impl<O: Object> Visit<'_, O> {
             self.hear_at_leisure(earlier, self.cx.now().saturating_sub(ASK_AGAIN));
         }
         !earlier.is_empty()
-    }
-
-    /// One that is a shadow already stays as it is. An origin's shadows are logged together, so it has lost no predecessor.
-    fn merge_as_shadow(&mut self, change: &Change) {
-        if change.payload.is_empty() || self.is_salvaged(change) {
-            return;
-        }
-        let (dot, author) = (change.dot.shadow(), self.lasting_frontier());
-        // Malformed bytes would count as empty at every replica.
-        let Ok(payload) = shadow_of_change(change.payload, &change.author.seen, &author.seen) else { return };
-        let shadow = Change { key: change.key.clone(), dot, author, payload: &payload };
-        self.note_lost_predecessors(&change.author.seen);
-        self.log(&Record::Change(shadow.clone()));
-        self.merge_change(&shadow);
-        self.cx.counters.shadowed_edits += 1;
     }
 }
 

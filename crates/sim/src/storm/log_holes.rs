@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_check::history::{Attempt, Call, Fault};
-use trellis_lattice::{Dot, Key};
+use trellis_lattice::{Dot, Key, Origin};
 use trellis_mesh::NodeId;
 use trellis_replica::{Fact, LoggedEdits, ShardId, edits_of_batch, facts_of_batch, node_of};
 use trellis_storage::{Disk, Log, Reading, SharedSimulatedDisk, SimulatedDisk};
@@ -23,7 +23,7 @@ pub type Facts = BTreeSet<(ShardId, Fact)>;
 
 #[derive(Default)]
 pub struct LogHoles {
-    /// When each edit was first logged. It goes by its shadow, which is its own shadow too.
+    /// When each edit was first logged. It goes by its [name](name_of).
     made: BTreeMap<(ShardId, Dot), Duration>,
     /// The edits of each object, shadows apart from their originals.
     edits: BTreeMap<Key, BTreeSet<Dot>>,
@@ -92,8 +92,8 @@ impl World {
                 if logged.is_fetched { self.dots_among(&logged) } else { logged.through.iter().collect() };
             for dot in dots {
                 self.log_holes.edits.entry(logged.key.clone()).or_default().insert(dot);
-                self.log_holes.made.entry((logged.shard, dot.shadow())).or_insert(now);
-                self.log_holes.holders.insert((logged.shard, dot.shadow(), node));
+                self.log_holes.made.entry((logged.shard, name_of(dot))).or_insert(now);
+                self.log_holes.holders.insert((logged.shard, name_of(dot), node));
             }
         }
     }
@@ -301,7 +301,7 @@ impl World {
     /// A history names no dots, so this excuses the requests that were under way at its node when it was made.
     /// A repeat of one is acknowledged on the strength of the first copy, and so is excused too.
     fn excuse_edit(&mut self, shard: ShardId, dot: Dot) {
-        let made = self.log_holes.made[&(shard, dot.shadow())];
+        let made = self.log_holes.made[&(shard, name_of(dot))];
         if made >= self.spread_until && !self.is_stored(shard, dot) {
             self.trace.counts.add("world: sole copies of edits in holes", 1);
             self.note_damaged_disk(node_of(dot.origin), made);
@@ -324,7 +324,7 @@ impl World {
             let holders = self
                 .shape
                 .nodes()
-                .filter(|node| self.log_holes.holders.contains(&(shard, dot.shadow(), *node)));
+                .filter(|node| self.log_holes.holders.contains(&(shard, name_of(dot), *node)));
             let holders: Vec<_> =
                 holders.map(|node| self.shape.name_of(node)).filter(|it| *it != name).collect();
             let may_have_shown = |it: &&Attempt| {
@@ -348,6 +348,12 @@ impl World {
         let (since_us, at_us) = (at.as_micros() as u64, at.as_micros() as u64);
         self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
     }
+}
+
+/// The same for an edit and all its shadows.
+fn name_of(dot: Dot) -> Dot {
+    let unshadowed = Dot { origin: Origin(dot.origin.0 & !Origin::SHADOW_BIT), ..dot };
+    unshadowed.shadows().min().unwrap_or(dot)
 }
 
 /// Oldest first.

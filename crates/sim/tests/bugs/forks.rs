@@ -73,11 +73,99 @@ fn a_peer_that_has_restarted_is_asked_again_before_shadows_are_made() {
     with_two_salvagers(6, ["west", "central"], "", "settle \n fay@east claim milk -> won 1");
 }
 
-/// The milk is whole on central's disk. But its shadow would have a lower number than that of the eggs, and passes for merged.
+/// The milk is whole on central's disk. Its shadow has a lower number than that of the eggs, and must not pass for merged.
 #[test]
-#[should_panic(expected = "but it was: absent")]
-fn known_issue_an_edit_behind_a_hole_is_saved_though_its_disk_returns_after_a_later_one_was() {
+fn an_edit_behind_a_hole_is_saved_though_its_disk_returns_after_a_later_one_was() {
     with_two_salvagers(6, ["west", "central"], NEW_INCARNATION, "settle \n fay@east claim milk -> won 1");
+}
+
+/// West takes the `skipped` edit and then the `saved` ones, which only central gets. Both logs have a hole before those, and
+/// west's also takes the edit with the soap. West saves what it can while central runs on an old disk. Then the real one returns.
+fn with_a_disk_that_returns([skipped, saved]: [&str; 2], meanwhile: &str, then: &str) {
+    tell(&format!(
+        "
+        with log holes
+        ann@west add rice 1        -> ok
+        ann@west claim rice        -> won 1
+        wait 1000
+        copy central
+        drop Any from west central to north south east
+        bob@west add tea 1         -> ok
+        wait 100
+        bob@west {skipped}         -> ok
+        wait 100
+        {saved}
+        wait 100
+        cat@central add jam 1      -> ok
+        wait 100
+        crash west central
+        erase tea central
+        erase tea,soap west
+        rollback central
+        heal
+        settle
+        wait 3000
+        {meanwhile}
+        crash central
+        rollforward central
+        heal
+        settle
+        wait 3000
+        {then}
+    "
+    ));
+}
+
+/// Time for the list to drop the rows of all that a checkout has taken, and to forget the ids that nodes made.
+const BUY_AND_FORGET: &str = "
+    dan@east checkout 0          -> won, eggs 1, jam 1, rice 1
+    wait 200000
+    dan@east add salt 1          -> ok
+    dan@east claim salt          -> won 1
+    wait 10000
+";
+
+#[test]
+fn a_disk_that_returns_brings_a_skipped_edit_once_and_no_saved_one_again() {
+    for [first, second] in [["", ""], ["plain", "plain"], ["numbered 1", "numbered 2"]] {
+        let skipped = format!("add milk 5 and add soap 1 {first}");
+        let saved = format!("bob@west add eggs 1 {second} -> ok");
+        for (meanwhile, list) in [
+            ("", "eggs 1, jam 1, milk 5, rice 1, soap 1, ann has rice"),
+            (BUY_AND_FORGET, "milk 5, salt 1, soap 1, dan has salt"),
+        ] {
+            let then = format!(
+                "
+                eve@east read ordered  -> {list}
+                crash central
+                heal
+                settle
+                wait 3000
+                eve@central read       -> {list}
+                eve@north claim milk   -> won 5
+            "
+            );
+            with_a_disk_that_returns([&skipped, &saved], meanwhile, &then);
+        }
+    }
+}
+
+#[test]
+fn a_skipped_edit_goes_with_whatever_had_seen_it_and_with_nothing_else() {
+    for (saved, meanwhile, milk) in [
+        ("cy@west remove milk plain -> ok", "", ""),
+        ("cy@west set milk 2 plain -> ok", "", "milk 2, "),
+        ("cy@west change milk -1 plain -> ok", "", "milk 4, "),
+        ("cy@west add milk 2 -> ok", "dan@east remove milk plain -> ok", "milk 5, "),
+    ] {
+        for pause in ["", "wait 200000"] {
+            with_a_disk_that_returns(
+                ["add milk 5 and add soap 1 plain", saved],
+                &format!("{meanwhile} \n {pause} \n dan@east claim tea -> absent"),
+                &format!("eve@east read ordered -> jam 1, {milk}rice 1, soap 1, ann has rice"),
+            );
+        }
+    }
 }
 
 /// Seed 150037858. Catches `take-another-incarnations-answer-for-the-listers`. In format 6 the list would notice that too.

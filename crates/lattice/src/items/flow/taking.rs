@@ -11,7 +11,7 @@ use smallvec::{SmallVec, smallvec};
 use super::network::{Flow, Key, Keys, Sight};
 use crate::items::count::{Context, Effect, Fate};
 use crate::items::row::{Kind, Row};
-use crate::{EditId, Origin, Span};
+use crate::{EditId, Origin};
 
 /// No row has a dot of this origin.
 const LAYERS: u64 = Origin::RETIRED.0;
@@ -76,7 +76,10 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
             let mut ranges =
                 Sight::from_iter(origins.iter().map(|origin| range(origin.0, 0, cx.reach(binding, *origin))));
             ranges.extend(
-                binding.spans().flat_map(Span::with_shadows).map(|it| range(it.origin.0, it.after, it.last)),
+                binding
+                    .spans()
+                    .flat_map(|it| it.with_shadows_in(&cx.seen.merged))
+                    .map(|it| range(it.origin.0, it.after, it.last)),
             );
             for id in binding.names() {
                 let adds = with_id(id).filter(speaks).map(|it| &rows[it].0).filter(|it| it.kind == Kind::Add);

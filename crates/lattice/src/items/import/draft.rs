@@ -98,7 +98,9 @@ impl<'a> Draft<'a> {
     fn live_dots(&self, dot: Dot) -> Seen {
         let name = self.pair.theirs.name(dot);
         let live = self.pair.own.items.seen.merged.iter().chain(self.seen.iter()).filter(Dot::is_edit);
-        let same = live.map(|it| it.origin.original()).filter(|it| it.alias() == name.origin);
+        let same = live
+            .flat_map(|it| it.origin.with_originals())
+            .filter(|it| !it.is_shadow() && it.alias() == name.origin);
         let own = if name.origin == dot.origin.alias() { dot } else { name };
         same.map(|origin| Dot { origin, ..dot }).chain([own]).collect()
     }

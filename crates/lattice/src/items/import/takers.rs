@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::items::row::{Kind, Row};
-use crate::{EditId, Seen};
+use crate::{Dot, EditId, Seen};
 
 /// A removal, with the dots and ids that it covers.
 pub struct Taker<'a> {
@@ -32,7 +32,9 @@ pub fn takers<'a>(chosen: &[Row<'a>], kept: &[Row<'a>]) -> Vec<Taker<'a>> {
 /// Also says whether it covers all that is chosen.
 fn cover<'a>(kind: Kind, field: &'a [u8], chosen: &[Row], kept: &[Row]) -> (Taker<'a>, bool) {
     let mut first_kept = BTreeMap::new();
-    for dot in kept.iter().flat_map(|row| [row.dot, row.dot.original()]) {
+    for dot in
+        kept.iter().flat_map(|row| row.dot.origin.with_originals().map(|origin| Dot { origin, ..row.dot }))
+    {
         first_kept.entry(dot.origin).and_modify(|it| *it = dot.number.min(*it)).or_insert(dot.number);
     }
     let kept_ids = BTreeSet::from_iter(kept.iter().map(|row| row.id));

@@ -245,8 +245,8 @@ impl Rows<'_, '_> {
         let from_start = |origin, last| Span { origin, after: 0, last };
         let vector =
             self.tally.first_increases().map(|it| from_start(it.origin, cx.reach(binding, it.origin)));
-        for span in vector.chain(binding.spans().flat_map(Span::with_shadows)).filter(|it| it.after < it.last)
-        {
+        let spans = binding.spans().flat_map(|it| it.with_shadows_in(&cx.seen.merged));
+        for span in vector.chain(spans).filter(|it| it.after < it.last) {
             cx.work.add(ROW_READ);
             let first = Dot { origin: span.origin, number: span.after + 1 };
             sight.ranges.push(((first, 0), (span.last_dot(), u8::MAX)));

@@ -17,6 +17,8 @@ pub(super) struct BySpan {
     bits: u8,
     /// Each idle decrease, under each of its spans.
     idle: Tree<Only<(Span, Dot, u8)>>,
+    /// The same once more. A shadow may come into a span that its origin's own rows, or other shadows, have passed.
+    idle_for_shadows: Tree<Only<(Span, Dot, u8)>>,
 }
 
 /// The dots that differ from its first only in so many low bits.
@@ -37,13 +39,15 @@ impl Entry for Block {
 
 impl BySpan {
     pub fn heap_bytes(&self) -> usize {
-        self.removed.heap_bytes() + self.idle.heap_bytes()
+        self.removed.heap_bytes() + self.idle.heap_bytes() + self.idle_for_shadows.heap_bytes()
     }
 
     pub fn takes(&self, group: Group, row: &Row) -> bool {
-        let first = |bits: u8| Dot { number: row.dot.number >> bits << bits, ..row.dot };
-        let mut blocks = (0..self.bits).filter_map(|bits| self.removed.get((group, first(bits), bits)));
-        blocks.any(|block| block.by != Some(row.id))
+        row.dot.origin.with_originals().any(|origin| {
+            let first = |bits: u8| Dot { origin, number: row.dot.number >> bits << bits };
+            let mut blocks = (0..self.bits).filter_map(|bits| self.removed.get((group, first(bits), bits)));
+            blocks.any(|block| block.by != Some(row.id))
+        })
     }
 
     fn remove(&mut self, group: Group, Span { origin, mut after, last }: Span, by: EditId) {
@@ -71,8 +75,9 @@ impl Update<'_, '_> {
         groups: &RangeInclusive<Group>,
         spared: &[Dot],
     ) {
-        for span in removal.binding.spans().flat_map(Span::with_shadows) {
-            self.tally.by_span.remove(group, span, removal.id);
+        removal.binding.spans().for_each(|span| self.tally.by_span.remove(group, span, removal.id));
+        let merged = &self.source.cx.seen.merged;
+        for span in removal.binding.spans().flat_map(|it| it.with_shadows_in(merged)) {
             let start_of = |group| (group, first_dot(span), 0);
             let mut from = Some(start_of(*groups.start()));
             while let Some(entry) = from.and_then(|it| self.tally.standing.first_from(it)) {
@@ -95,13 +100,17 @@ impl Update<'_, '_> {
 
     /// A standing increase within the spans of a decrease's copies. If there is none, the decrease waits for one.
     pub(super) fn backer_by_span(&mut self, copies: &[Binding], dot: Dot, part: u8) -> Option<Dot> {
-        let spans = || copies.iter().flat_map(Binding::spans).flat_map(Span::with_shadows);
-        let backer = spans().find_map(|span| {
+        let spans = || copies.iter().flat_map(Binding::spans);
+        let merged = &self.source.cx.seen.merged;
+        let backer = spans().flat_map(|it| it.with_shadows_in(merged)).find_map(|span| {
             let first = self.tally.standing.first_from((INCREASES, first_dot(span), 0))?;
             (first.kind.is_increase() && first.dot <= span.last_dot()).then_some(first.dot)
         });
         if backer.is_none() {
-            spans().for_each(|span| self.tally.by_span.idle.insert(Only((span, dot, part))));
+            for span in spans() {
+                self.tally.by_span.idle.insert(Only((span, dot, part)));
+                self.tally.by_span.idle_for_shadows.insert(Only((span, dot, part)));
+            }
         }
         backer
     }
@@ -115,6 +124,24 @@ impl Update<'_, '_> {
         while let Some(Only(key @ (span, dot, part))) = idle.first_from(start).filter(is_due) {
             idle.remove(key);
             self.unbacked.extend((row.dot <= span.last_dot()).then_some((dot, part)));
+        }
+        if row.dot.origin.is_shadow() && row.kind.is_increase() {
+            self.wake_by_shadow(row.dot);
+        }
+    }
+
+    #[cold]
+    fn wake_by_shadow(&mut self, shadow: Dot) {
+        let (idle, mut woken) = (&mut self.tally.by_span.idle_for_shadows, Vec::new());
+        for origin in shadow.origin.with_originals() {
+            let from = |after| (Span { origin, after, last: 0 }, FIRST_DOT, 0);
+            idle.visit(&(from(0)..from(shadow.number)), |entries| {
+                woken.extend(entries.iter().map(|it| it.0).filter(|it| it.0.has(shadow)));
+            });
+        }
+        for key @ (_, dot, part) in woken {
+            idle.remove(key);
+            self.unbacked.push((dot, part));
         }
     }
 }
