@@ -35,6 +35,7 @@ These twelve, in this order, explain most of the design.
 | [order-of-edits](order-of-edits.md) | Keeping each edit before those that saw it, whichever copies a replica has |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [claims-without-holds](claims-without-holds.md) | Tentative Raft entries. They replace the holds of `one-round-trip` |
+| [recovery-behind-a-gate](recovery-behind-a-gate.md) | One question in place of fifty names, by moves that keep every seed's digest |
 | [taking-over](taking-over.md) | Replacing a silent leader that may wake, the wait for reports, and handing back |
 | [hot-list](hot-list.md) | Why the hot list missed its targets, and what a takeover and a restart still wasted |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |

@@ -24,7 +24,6 @@ use crate::object::history::Recorded;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::recovery::gate::{Need, Passage};
-use crate::recovery::given_up::allowed_lead;
 use crate::replication::read::Wants;
 use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId, Token, receipts};
 
@@ -156,7 +155,8 @@ impl<O: Object> Visit<'_, O> {
     /// Whether a new id is from too far ahead to run.
     pub(super) fn is_too_far_ahead(&mut self, id: RequestId) -> bool {
         let lead = Duration::from_millis(id.unix_millis().saturating_sub(self.latest_unix_millis()));
-        lead > allowed_lead(self.cx) || self.gate(Need::NewId(id)) == Passage::Refuse(Refusal::IdAhead)
+        self.gate(Need::IdLead(lead)) != Passage::Go
+            || self.gate(Need::NewId(id)) == Passage::Refuse(Refusal::IdAhead)
     }
 
     /// The latest that it may be. This replica's own clock may be slow, and a bare majority's votes do not overrule it.

@@ -862,6 +862,7 @@ impl<O: Object> Host<O> {
         }
         for (at, (shard, schedule)) in self.shards.iter().zip(&self.schedules).enumerate() {
             let Some(shard) = shard else { continue };
+            shard.assert_flag();
             restless |= now >= schedule.dozes_until;
             if now >= schedule.due || news && shard.heeds_news(&self.cx) {
                 due.push(at);

@@ -4,6 +4,10 @@
 //! [`Passage`]. The longer rules are in [`reads`] and [`edits`]. What recovery must hear of is an [`Event`].
 //! It also has a part in the shard's rounds of progress ([`peers`]), and in each [`checkpoint`].
 //!
+//! Beside the gate, `replication` and `claims` may ask only what an edit cannot see ([`Visit::blind_spots`]), which edits and
+//! seats a claim cannot speak for ([`Visit::unmerged_dots`], [`Replica::lacking_earlier_edits`]), and what a token or change may
+//! name ([`Visit::note_epoch`], [`Visit::lasting_frontier`]).
+//!
 //! A short path may leave the gate out while the shard [is clear](Replica::is_clear). Debug builds, and so all seeds, hold
 //! every answer to that. So a new reason to wait or refuse fails a seed until `is_clear` rules it out too.
 
@@ -11,11 +15,14 @@ mod checkpoint;
 mod edits;
 mod peers;
 mod reads;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 use trellis_lattice::{Object, Seen, prefetch};
 
+use super::given_up::allowed_lead;
 use super::lineage::lineage_of;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -52,6 +59,8 @@ pub enum Need<'a> {
     Id(RequestId),
     /// To run an id that has no outcome.
     NewId(RequestId),
+    /// To run one that is dated so far ahead. A loss would have to bar new ids for as long.
+    IdLead(Duration),
 }
 
 /// What the usual path tells recovery of an object.
@@ -138,7 +147,8 @@ impl<O: Object> Visit<'_, O> {
             Need::Id(id) if self.may_have_given_up(id) => Passage::Refuse(Refusal::IdExpired),
             Need::NewId(id) if self.is_ahead_of_a_lost_turn(id) => Passage::Refuse(Refusal::IdAhead),
             Need::NewId(id) if self.may_be_of_a_lost_turn(id) => Passage::Refuse(Refusal::IdExpired),
-            Need::Id(_) | Need::NewId(_) => Passage::Go,
+            Need::IdLead(lead) if lead > allowed_lead(self.cx) => Passage::Refuse(Refusal::IdAhead),
+            Need::Id(_) | Need::NewId(_) | Need::IdLead(_) => Passage::Go,
         };
         debug_assert!(!must_go || passage == Passage::Go, "invariant: a clear shard holds nothing up");
         passage
@@ -181,6 +191,7 @@ impl<O: Object> Visit<'_, O> {
             }
             Need::Merge(author) => self.covers(author),
             Need::Propose => true,
+            Need::IdLead(lead) => lead <= self.cx.settings.limits.max_id_lead,
             Need::BuildOn(turn) => turn == self.slot.head.turn,
             // A shard is clear again long before a loss or a restart has ceased to matter to these.
             Need::GiveUp(..) | Need::Witness | Need::Id(_) | Need::NewId(_) => false,
