@@ -34,10 +34,12 @@ Without an acceptance the row is never agreed. That was tried with one to four o
 
 ## What is left
 
-- Any accepted loss of turns counts, since no record says which one took the progress. So an edit from before it can be disputed for nothing, if it came from a slow clock or a replica that was left out, is still not agreed, and its node has restarted.
+- Any accepted loss of turns counts, since no record says which one took the progress. So an edit from before it can be disputed for nothing, if it came from a slow clock or was made in format 4, is still not agreed, and its node has restarted.
 - A list forgets a writer after two idle months. An edit with only that writer's number has no time, so it passes for new, as its repeat does. To suspect those would dispute new writers' edits for ever after a loss.
 - An edit that an import has judged is not suspected.
 
 ## Tests
 
 `a_removed_item_from_an_old_disk_…` and `a_long_cut_closes_no_list_…` in `crates/sim/tests/bugs/holes.rs`, and `crates/lattice/tests/lattice/returned.rs`.
+
+The two stories of a long cut still passed when every shard was made to suspect such edits. A collection waits for the replica that is cut off, or raises no watermark, so a cut alone does not put an add under one, as the second option had assumed. A slow clock does, and the test in `replica/src/recovery/returned_edits.rs` has such an add.

@@ -32,3 +32,60 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_lattice::list::{Edit, List};
+    use trellis_lattice::{Cut, Dot, EditRequest, Origin, Point, RequestId, Seen, Submission, Token};
+
+    use super::*;
+    use crate::Tenant;
+    use crate::rig::{ME, Rig};
+
+    /// Merges that origin's first edit, whose id its node made at that Unix millisecond.
+    fn add(list: &mut List, origin: Origin, millis: u128) {
+        let (mut token, mut change) = (Token::default(), Vec::new());
+        token.extend();
+        let request = &EditRequest {
+            edit: Edit::Add { item: "jam", quantity: 1 }.encode(),
+            id: Some(RequestId((millis << 80).to_be_bytes()).made_by_a_node()),
+            is_first_copy: true,
+            ..EditRequest::default()
+        };
+        let submission = Submission {
+            request,
+            token: &token,
+            ahead: &Seen::NONE,
+            hidden: &Default::default(),
+            unsalvaged: &[],
+            is_of_format_6: false,
+            lacks_object: false,
+            unix_millis: 0,
+            old_ids_before: 0,
+            is_unverified: false,
+        };
+        List::default().prepare(&submission, &mut change).unwrap();
+        list.apply(Dot { origin, number: 1 }, &Seen::NONE, &change).unwrap();
+    }
+
+    /// Its node's clock is slow, so a collection has passed a later id. That looks just like a return.
+    #[test]
+    fn an_add_under_the_watermark_is_disputed_only_if_a_loss_was_accepted_after_it() {
+        for (accepted_at, is_disputed) in [(None, false), (Some(100), false), (Some(300), true)] {
+            let rig = &mut Rig::new(Tenant::founder(ME));
+            add(&mut rig.slot.object, Origin(7), 500);
+            let (delta, list) = (rig.visit().unagreed().0, &mut rig.slot.object);
+            list.agree(&delta).unwrap();
+            list.mend(1);
+            let seen = list.seen(Point::Merged).clone();
+            list.collect(
+                1,
+                &Cut { seen: seen.clone(), ids_before: u64::MAX, unsummed: Some(256), ..Cut::default() },
+            );
+            list.retire(&seen, false);
+            add(list, Origin(8), 200);
+            accepted_at.inspect(|millis| rig.replica().losses.raise_horizon(Horizon::Retirements, *millis));
+            assert_eq!(rig.visit().is_in_doubt(None, Default::default()), is_disputed, "{accepted_at:?}");
+        }
+    }
+}
