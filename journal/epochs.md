@@ -31,7 +31,7 @@ Under an earlier epoch, reads, new ordered operations and edits that take someth
 | `behind` for a later epoch than the replica's | If a second loss has taken that epoch, it never ends. It is `session_lost` once every peer has answered, and each side knows that the other has the same record of losses. A peer that has just taken the word may answer before its record arrives |
 
 **Left.** Two lineages share a number only if the clock shows the same second at both: a checkpoint, a claim, a second loss and its acceptance would have to fit in it, or the clocks fall back to just then.
-The price is that a dated lineage has 2^34 turns, over a year of 500 a second on one list. It then counts on into the next, which ends its sessions once. No test goes that far.
+The price is that a dated lineage has 2^34 turns, over a year of 500 a second on one list. It then counts on into the next, which ends its sessions once. Unit tests cross that boundary, and both ends of the range of dates.
 
 ## Ids
 
@@ -47,8 +47,8 @@ At first a day's lead was still allowed while the clocks were in doubt, which on
 | Admit ids only by a time that no clock disputes | After most clocks are put right, one that stays slow would have every claim refused for a day |
 | Bar up to the latest time that any node has believed | Clocks that were once a month ahead would close the list for a month |
 
-So an operation can still run twice if the regions' clocks fall back between its run and the loss. [The faults page](../docs/faults.md#what-no-store-can-tell) has that.
-So can one whose id was over a minute ahead, if it ran before finalising and the loss comes after that, but before the time in its id.
+[A later fix](review-of-losses.md#the-clocks-that-fell-back) bars just the times that the clocks have shown.
+An operation can still run twice if its id was over a minute ahead, if it ran before finalising and the loss comes after that, but before the time in its id.
 
 The first version barred the cluster's map too, which is a register in the same store. It then could not note the loss for a minute, and that note is what voids old folders. `members-16` and `runbook-07` showed it. Only nodes write the map, under ids of the present, so it is exempt.
 

@@ -14,7 +14,7 @@ A row stays in the README if a client gets a wrong answer that the fault model d
 | An erase leaves the name | A limit | The API says so |
 | Edits are called lost though none is, in two ways | Cautious reports | Exit 3 means lost or unproven |
 | A removed item comes back from an old disk | A bug | It also does in format 6, if the add was collected before. That now has a test |
-| A lost claim runs again after the clocks have fallen back | A bug, newly listed | A story shows it, with clocks that were 200 s ahead |
+| A lost claim runs again after the clocks have fallen back | A bug, [since fixed](#the-clocks-that-fell-back) | A story showed it, with clocks that were 200 s ahead |
 | Two losses within one minute share a lineage | A bug, since fixed | A lineage is now [a second of the clock](epochs.md#tokens) |
 
 ## The checks
@@ -45,9 +45,32 @@ It is a wrong answer: one disk was old, and the node had just spoken with peers 
 Now every answer to a fetch names its shard's epoch, and the asker takes that before the list. It costs nothing in a shard that has had no loss. `an_old_disk_that_is_cut_off_after_a_fetch` shows it.
 An old disk that reaches nobody has only the history from before the loss, and cannot know of it.
 
-Not covered: Raft's entries name no epoch, though no story got a wrong answer by those alone. And the epoch is stored by the next checkpoint, so a crash before that, behind a cut, may keep the list without it.
+That left two ways, and stories showed both. An old disk, or a sound one that had missed the operator's word, reached the token's turn by Raft's entries, which named no epoch.
+And the epoch waited for a checkpoint, so a crash kept the fetched list without it. Now every message that can bring entries names the epoch, and it is logged ahead of them (`recovery/hindsight.rs`).
+
+| Not built | Why |
+|---|---|
+| The epoch in each entry | The leader must know it first, so votes need it anyway |
+| The epoch in the digest of lives | Replicas date one acceptance differently, and could elect nobody until they agreed |
 
 ## The clocks that fell back
 
-The bar could reach to the latest time that a surviving disk has believed. Reasoned only: that would pass the story, but not end the bug.
-The lost claim may be from any time that the clocks showed, and its repeat at that time looks like a new id. Only closing the list for all that time would refuse it.
+A lost claim may be from any time that the clocks showed, and its repeat at that time looks like a new id. So a loss bars all that time, and a minute on each side.
+Each node keeps those times as intervals (`host/clock_history.rs`). It stores them with each checkpoint and at each leap, and tells them to whoever rejoins, so one disk is enough.
+
+The first version failed 2 of 150 seeds with a total loss, and 23 of 100 with leaping clocks too: a blip from long before closed lists after the loss. It added a minute for a stale trace, which is gone, and it took a leap of the uptime for time shown.
+And it barred times in which nothing had run. Now a replica that has the whole log after the fall *witnesses* those times, and then only the ids that are known to have run in them are barred.
+A leap ahead withdraws that word, but a peer that was down meanwhile can bring it back. That matters only if the clocks show the very same times again.
+
+The same bug had a second form. If the clocks fell back after the acceptance, ids of the present were let through so that the shard would not close, and the repeat was one of those.
+
+| Not built | Why |
+|---|---|
+| One bar, up to the latest time shown | Clocks that were a month ahead for a second would close the shard for a month. `a_loss_that_was_accepted_while_all_clocks_were_ahead` forbids that |
+| Refuse ids from a skipped time when they first come | Time spent down looks the same, and devices queue right ids in it |
+| Write the time every few seconds | A quiet node would never leave its disk alone. A node with any traffic makes checkpoints |
+
+With a total loss, leaping clocks and wrong devices all forced, 4 of 200 seeds still demand a claim at a barred time. In each, most clocks had shown a time within a minute of it, and not every replica had witnessed that.
+To go by the known ids whenever no log is lost changed none of the four.
+
+**Left.** An id from a time that no disk knows the clocks to have shown. [The faults page](../docs/faults.md#what-no-store-can-tell) has it. A fall of under 10 s is not noted, since a link that lags looks the same.

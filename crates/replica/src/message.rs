@@ -18,6 +18,7 @@ use crate::raft::raft_log::LogEnd;
 use crate::recovery::RepairMessage;
 use crate::recovery::earlier_tenants::{EarlierLog, Forerunner};
 use crate::recovery::fragments::Link;
+use crate::recovery::hindsight::{Hindsight, WithHindsight};
 use crate::recovery::rejoin::Rejoined;
 use crate::recovery::succession::Promises;
 use crate::replication::baseline::BaselineId;
@@ -58,19 +59,19 @@ pub enum Message<'a> {
     Undecided(u64),
     Verdict(Key, Box<Verdict>),
 
-    Raft(Digest, RaftMessage),
+    Raft(Digest, WithHindsight<RaftMessage>),
 
     /// Asks for all the Raft entries that a peer has after this index, in its log or behind a hole.
     AskLinks(u64),
-    Links(Vec<Link>),
+    Links(WithHindsight<Vec<Link>>),
 
     Rejoin(Vec<Life>),
-    Rejoined(Box<Rejoined>),
+    Rejoined(WithHindsight<Box<Rejoined>>),
     Lives(Vec<Life>),
     /// From a seat's new tenant to its old one, with the `since` of the new tenancy.
     AskPromises(u64, Vec<Life>),
     /// With the `since` from the question. None from a node that holds nothing of the shard.
-    Promises(u64, Option<Box<Promises>>),
+    Promises(u64, WithHindsight<Option<Box<Promises>>>),
 
     /// Asks a node that has no seat whether edits of this life of its own may yet come.
     Inquiry(Origin),
@@ -94,7 +95,7 @@ pub enum Message<'a> {
 
     /// Since format 5. From a seat's tenant to an [earlier one](crate::recovery::earlier_tenants), and back. Each with the asker's `since`.
     AskEarlierLog(u64, Forerunner, Vec<Life>),
-    EarlierLog(u64, Forerunner, Option<Box<EarlierLog>>),
+    EarlierLog(u64, Forerunner, WithHindsight<Option<Box<EarlierLog>>>),
 }
 
 impl Message<'_> {
@@ -104,13 +105,26 @@ impl Message<'_> {
             Self::Fetched { fetched, .. } if has_long_object => Some(Topic::Object(fetched.key.clone())),
             Self::Fetched { fetched, .. } => Some(Topic::Other(xxh3_64(fetched.key.as_bytes()))),
             Self::Verdict(_, verdict) => Some(Topic::Other(xxh3_64(&verdict.id.0))),
-            Self::Raft(_, message) => Some(message.topic()),
+            Self::Raft(_, message) => Some(message.body.topic()),
             Self::Links(_) | Self::Rejoined(_) | Self::Listed(..) | Self::Progress(..) => {
                 Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes())))
             }
             Self::Repair(message) if matches!(**message, RepairMessage::Log(..)) => {
                 Some(Topic::Other(xxh3_64(b"Log")))
             }
+            _ => None,
+        }
+    }
+
+    /// For the kinds that can bring entries, or let a replica take them.
+    #[inline]
+    pub fn hindsight(&self) -> Option<&Hindsight> {
+        match self {
+            Self::Raft(_, WithHindsight { hindsight, .. })
+            | Self::Links(WithHindsight { hindsight, .. })
+            | Self::Rejoined(WithHindsight { hindsight, .. })
+            | Self::Promises(_, WithHindsight { hindsight, .. })
+            | Self::EarlierLog(.., WithHindsight { hindsight, .. }) => Some(hindsight),
             _ => None,
         }
     }

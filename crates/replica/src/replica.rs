@@ -25,6 +25,7 @@ use crate::raft::election::Election;
 use crate::raft::group::Group;
 use crate::recovery::Damage;
 use crate::recovery::fragments::Fragments;
+use crate::recovery::hindsight::ClockNotes;
 use crate::recovery::losses::Losses;
 use crate::recovery::lost_sessions::EndedOrigins;
 use crate::recovery::rejoin::Standing;
@@ -83,6 +84,7 @@ pub struct Replica {
     pub checkpoints: Checkpoints,
     pub damage: Damage,
     pub losses: Losses,
+    pub clock_notes: ClockNotes,
     pub unspread_edits: UnspreadEdits,
     pub unspread: Unspread,
     /// See [`Host::setbacks`](crate::Host::setbacks). It outlasts an erasure.
@@ -135,6 +137,7 @@ impl Replica {
             checkpoints: Checkpoints::new(cx),
             damage: Damage::default(),
             losses: Losses::new(id),
+            clock_notes: ClockNotes::default(),
             unspread_edits: UnspreadEdits::default(),
             unspread: Unspread::default(),
             setbacks: 0,

@@ -111,7 +111,7 @@ pub fn split(mut bytes: &[u8]) -> impl Iterator<Item = Result<(ShardId, &[u8]), 
 /// The kind of message in a piece, such as `Offer` or `Raft.Append`. Empty if it is malformed.
 pub fn message_name(piece: &[u8]) -> String {
     match piece.get(HEADER..).map(decode::<Message>) {
-        Some(Ok(Message::Raft(_, message))) => message.name(),
+        Some(Ok(Message::Raft(_, message))) => message.body.name(),
         Some(Ok(message)) => <&str>::from(message).into(),
         _ => String::new(),
     }

@@ -600,6 +600,9 @@ impl<O: Object> Visit<'_, O> {
         self.cx.expiry.learn(forgotten);
         slot.head.adopt(head, forgotten, self.cx.expiry.forgotten());
         self.cx.expiry.note_outcome(head.used_ids.newest() >> 16);
+        let ids = outcomes.iter().map(|it| it.outcome.id.unix_millis());
+        ids.chain((head.position > 0).then(|| head.used_ids.newest() >> 16))
+            .for_each(|it| self.cx.clock_history.note_run(it));
         if head.erased != erased {
             self.note_erase(head.erased);
         }

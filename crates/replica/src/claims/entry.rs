@@ -445,6 +445,7 @@ impl<O: Object> Visit<'_, O> {
         let slot = &mut *self.slot;
         slot.head.advance(id, time);
         self.cx.expiry.note_outcome(id.unix_millis());
+        self.cx.clock_history.note_run(id.unix_millis());
         let outcome =
             Outcome { id, fingerprint, position: slot.head.position, stamp: slot.head.stamp, unheard, bytes };
         slot.history.recent.reserve_exact(usize::from(slot.history.recent.is_empty()));

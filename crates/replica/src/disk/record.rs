@@ -14,6 +14,7 @@ use crate::membership::lives::Life;
 use crate::raft::raft_log::{Hard, LogEnd, Logged};
 use crate::recovery::acknowledged::Acknowledged;
 use crate::recovery::earlier_tenants::SeatPast;
+use crate::recovery::hindsight::WithHindsight;
 use crate::recovery::rejoin::DiskState;
 use crate::recovery::unspread_edits::Edited;
 use crate::replication::stream::Change;
@@ -46,7 +47,7 @@ pub enum Record<'a> {
     Lives(Vec<Life>),
     Disk(DiskState),
     /// A Unix millisecond by clocks that were believed.
-    Present(u64),
+    Present(WithHindsight<u64>),
     /// Outcomes that went to the store ahead of their object.
     History(Key, Run),
     /// How far the Raft log has come. It is no part of a generation, and is only for a start that finds a hole before it.

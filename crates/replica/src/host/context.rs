@@ -10,6 +10,7 @@ use trellis_format::{Format, Formats};
 use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 
 use super::alarms::Alarms;
+use super::clock_history::ClockHistory;
 use super::dear_objects::DearObjects;
 use super::expiry::Expiry;
 use super::long_objects::LongObjects;
@@ -55,6 +56,7 @@ pub struct Context {
     /// At this start. A shard that seems new may then have lost all its records.
     pub log_had_a_hole: bool,
     pub expiry: Expiry,
+    pub clock_history: ClockHistory,
     pub(super) passed_time: PassedTime,
     pub alarms: Alarms,
     pub lateness: Lateness,
@@ -114,6 +116,7 @@ impl Context {
             departed: Default::default(),
             log_had_a_hole: false,
             expiry: Expiry::new(settings.outcome_life, clock.uptime),
+            clock_history: ClockHistory::default(),
             passed_time: PassedTime::default(),
             alarms: Alarms::default(),
             lateness: Lateness::default(),

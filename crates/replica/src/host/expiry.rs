@@ -20,7 +20,7 @@ use crate::IdTimes;
 use crate::object::history::EXPIRY_SLACK_MILLIS;
 
 /// A host reads the clock at least once a second. More between two readings may be a leap of the uptime.
-const MAX_STEP: Duration = Duration::from_secs(2);
+pub(super) const MAX_STEP: Duration = Duration::from_secs(2);
 /// Clocks agree while they are within this fraction of an outcome's life: a minute, by default.
 const TOLERANCE_DIVISOR: u32 = 60;
 /// A stamp follows any smaller leap. A link that lags makes a right clock look seconds behind, and a low stamp ends a claim early.

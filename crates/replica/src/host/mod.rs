@@ -6,6 +6,7 @@
 
 mod alarms;
 mod backup;
+pub mod clock_history;
 pub mod context;
 mod dear_objects;
 mod expiry;
@@ -261,6 +262,7 @@ impl<O: Object> Host<O> {
         self.cx.steady_uptime += step.min(self.cx.settings.limits.max_clock_step());
         self.cx.clock = clock;
         self.cx.expiry.advance(clock);
+        self.cx.clock_history.advance(clock);
         self.cx.passed_time.advance(clock);
     }
 
@@ -533,7 +535,12 @@ impl<O: Object> Host<O> {
                     );
                 }
                 Message::AskPromises(since, _) if self.holds_nothing_of(id) => {
-                    self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Promises(since, None));
+                    self.cx.outbox.send(
+                        [from].into_iter(),
+                        Lane::Order,
+                        id,
+                        &Message::Promises(since, None.into()),
+                    );
                 }
                 Message::Inquiry(origin) if self.holds_nothing_of(id) => {
                     self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Disowned(origin));

@@ -724,7 +724,7 @@ impl Replica {
             era,
             entries: message.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect(),
         };
-        let message = Message::Raft(self.lives.digest(), message);
+        let message = Message::Raft(self.lives.digest(), self.with_epoch(message));
         if is_acknowledgement {
             // A giant entry is a backlog by itself. Were its acknowledgement dropped for that, it would cross again.
             cx.outbox.send([self.tenancy.node(to)].into_iter(), Lane::Order, self.id, &message);

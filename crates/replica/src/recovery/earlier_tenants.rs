@@ -170,7 +170,7 @@ impl Replica {
         self.learn_lives(cx, lives);
         if let (None, Some(seat)) = (self.tenancy.seat, self.tenancy.seat_of(from)) {
             let earlier = self.own_earlier_log(cx, seat, tenancy).map(Box::new);
-            self.send(cx, from, Lane::Order, &Message::EarlierLog(since, tenancy, earlier));
+            self.send(cx, from, Lane::Order, &Message::EarlierLog(since, tenancy, self.with_epoch(earlier)));
         }
     }
 

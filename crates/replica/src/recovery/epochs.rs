@@ -10,7 +10,6 @@ use trellis_lattice::{Epoch, Object};
 
 use super::given_up::present_millis;
 use super::lineage::{FIRST_DATED_LINEAGE, MAX_TURN, lineage_of};
-use super::losses::Horizon;
 use crate::host::context::Context;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
@@ -47,9 +46,12 @@ impl Replica {
         token.epoch().is_none_or(|it| it == self.epoch_at(turn))
     }
 
-    /// From an answer to a fetch. Its object may have used a lost turn again, and can come before any word of that peer's losses.
-    pub fn note_peers_epoch(&mut self, cx: &mut Context, epoch: u64) {
-        self.note_given_up(cx, Horizon::Epoch, epoch);
+    /// The log has it ahead of any object or entry that uses a lost turn again. From a peer, it may come before that one's record of losses.
+    pub fn note_epoch(&mut self, cx: &mut Context, epoch: u64) {
+        if self.is_open() && self.enter_epoch(cx, epoch) {
+            self.write_present(cx);
+            self.spread_given_up(cx);
+        }
     }
 
     /// The peers that have spoken of another record of losses, until the first has sent its own. That takes a round of progress.
@@ -74,12 +76,16 @@ impl<O: Object> Visit<'_, O> {
         epoch > Epoch::FIRST && token.epoch().is_some_and(|it| it < epoch)
     }
 
-    /// An empty or old disk can get the object before the shard's record of losses, and would take an earlier epoch for the present one.
+    /// An empty or old disk can get the object before the shard's record of losses.
+    #[inline]
+    pub fn awaits_record_of_losses(&self) -> bool {
+        self.replica.owers_of_losses().any(|node| self.cx.reaches(node)) && self.cx.format() >= FORMAT_6
+    }
+
+    /// It might take an earlier epoch for the present one.
     #[inline]
     pub fn awaits_epoch_for(&self, token: &Token) -> bool {
-        self.replica.owers_of_losses().any(|node| self.cx.reaches(node))
-            && self.cx.format() >= FORMAT_6
-            && token.epoch().is_some()
+        self.awaits_record_of_losses() && token.epoch().is_some()
     }
 
     /// Once every peer has answered a fetch: whether a second loss has taken the token's epoch.
@@ -103,6 +109,7 @@ mod tests {
 
     use super::*;
     use crate::Tenant;
+    use crate::recovery::losses::Horizon;
     use crate::rig::{ME, Rig};
 
     const NOW_MICROS: u64 = 1_800_000_000_000_000;
@@ -171,6 +178,39 @@ mod tests {
             rig.visit().begin_lineage(0, 0);
             let after = lineage_of(rig.slot.head.turn);
             assert!(after > before && begins_an_epoch(after) && rig.slot.head.turn < MAX_TURN);
+        }
+    }
+
+    #[test]
+    fn a_lineage_is_dated_from_2026_until_2059_and_counts_on_outside_that() {
+        const YEAR: u64 = 31_557_600;
+        let rig = &mut rig(FORMAT_6);
+        let mut next = |second: u64, last| {
+            rig.cx.clock.wall_micros = second * 1_000_000;
+            next_lineage(&rig.cx, last)
+        };
+        assert_eq!([0, FIRST_UNIX_SECOND].map(|it| next(it, 0)), [FIRST_DATED_LINEAGE; 2]);
+        let late = FIRST_UNIX_SECOND + 33 * YEAR;
+        assert_eq!(next(late + 1, 0), next(late, 0) + 1);
+        assert_eq!(next(late + YEAR, 0), LAST_DATED_LINEAGE);
+        assert_eq!(next(late + YEAR, LAST_DATED_LINEAGE), LAST_DATED_LINEAGE + 1);
+    }
+
+    #[test]
+    fn an_object_that_uses_up_its_lineage_ends_its_sessions_once_and_still_skips_far_at_a_loss() {
+        let rig = &mut rig(FORMAT_6);
+        rig.visit().begin_lineage(0, 0);
+        rig.slot.head.turn += (1 << 34) - 1;
+        let before = read(rig, Token::default());
+        rig.slot.head.turn += 1;
+        let after = read(rig, Token::default());
+        assert!(rig.visit().is_of_an_earlier_epoch(&before) && !rig.visit().is_of_an_earlier_epoch(&after));
+        for turn in [rig.slot.head.turn - 1, rig.slot.head.turn, (1 << 40) - 1] {
+            rig.slot.head.turn = turn;
+            rig.visit().begin_lineage(0, 0);
+            assert!(
+                rig.slot.head.turn >= turn + (1 << 34) && begins_an_epoch(lineage_of(rig.slot.head.turn))
+            );
         }
     }
 

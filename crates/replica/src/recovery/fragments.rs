@@ -371,7 +371,7 @@ impl Replica {
     pub fn on_ask_links(&mut self, cx: &mut Context, from: NodeId, after: u64) {
         let loose = self.fragments.links.values().filter(|link| link.at.index > after).cloned();
         let links = Link::of_log(self.group.log(), after).chain(loose).collect();
-        self.send(cx, from, Lane::Order, &Message::Links(links));
+        self.send(cx, from, Lane::Order, &Message::Links(self.with_epoch(links)));
     }
 
     pub fn on_links(&mut self, cx: &mut Context, from: Seat, links: Vec<Link>) {

@@ -5,7 +5,11 @@
 //!
 //! A fast device's id may be dated after the loss, and its repeat looks just like a right device's new id. So format 6 bars ids
 //! for as long after a loss as it lets them be ahead, which is a minute. Earlier formats let them be ahead for too long to do that.
+//!
+//! The clocks may have fallen back since an id ran. So format 6 also bars the times that they are known to have
+//! [shown](crate::host::clock_history), and leaves open only those that they skipped.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use trellis_format::{FORMAT_5, FORMAT_6};
@@ -14,11 +18,11 @@ use trellis_lattice::{Object, register};
 use super::epochs::begins_an_epoch;
 use super::lineage::lineage_of;
 use super::losses::Horizon;
-use crate::RequestId;
 use crate::host::context::Context;
 use crate::host::settings::MAX_ID_LEAD;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
+use crate::{IdTimes, RequestId};
 
 /// A new id from a right clock is within this of the present.
 const PUNCTUAL_MILLIS: u64 = 10_000;
@@ -47,6 +51,25 @@ pub(super) fn present_millis(cx: &Context) -> u64 {
 }
 
 impl Replica {
+    /// The times of the ids that may have run before a loss at this Unix millisecond, as far as the clocks' history tells.
+    fn shown_before_loss(&self, cx: &Context, millis: u64) -> IdTimes {
+        let (shown, lead) = (cx.clock_history.shown(), barred_lead_millis(cx));
+        let widen = |it: Range<u64>| it.start.saturating_sub(lead)..it.end.saturating_add(lead);
+        let mut times: IdTimes = shown.all.before(millis).intervals().map(widen).collect();
+        for undone in shown.undone.intervals() {
+            let (is_witnessed, near) = (self.clock_notes.witnessed.covers(&undone), widen(undone));
+            if is_witnessed {
+                shown
+                    .used
+                    .intervals()
+                    .for_each(|it| times.add(it.start.max(near.start)..it.end.min(near.end)));
+            } else {
+                times.add(near);
+            }
+        }
+        times
+    }
+
     /// A Unix millisecond by which all that is being given up had been lost.
     pub(super) fn lost_by_millis(&self, cx: &Context) -> u64 {
         let lost_ago = cx.since(self.damage.lost_by().unwrap_or(cx.now()));
@@ -61,17 +84,35 @@ impl Replica {
     /// Any of the shard's objects may have lost turns from before this Unix millisecond.
     pub(super) fn note_turns_given_up(&mut self, cx: &mut Context, millis: u64) {
         self.note_given_up(cx, Horizon::Ids, millis + barred_lead_millis(cx));
-        if cx.format() >= FORMAT_6 {
-            self.note_given_up(cx, Horizon::Epoch, millis);
+        if cx.format() >= FORMAT_6 && self.is_open() {
+            if self.losses.bar(&self.shown_before_loss(cx, millis)) {
+                self.spread_given_up(cx);
+            }
+            self.note_epoch(cx, millis);
         }
+    }
+
+    /// Says whether that epoch of the shard is news.
+    pub(super) fn enter_epoch(&mut self, cx: &Context, epoch: u64) -> bool {
+        let is_news = epoch > self.losses.epoch();
+        if is_news {
+            let lead = cx.settings.limits.max_id_lead.min(MAX_ID_LEAD).as_millis() as u64;
+            self.losses.raise_horizon(Horizon::Ids, epoch.saturating_add(lead));
+            self.losses.raise_horizon(Horizon::Epoch, epoch);
+        }
+        is_news
     }
 
     pub(super) fn note_given_up(&mut self, cx: &mut Context, horizon: Horizon, millis: u64) {
         if cx.format() >= FORMAT_5 && self.is_open() && millis > self.losses.horizon(horizon) {
             self.losses.raise_horizon(horizon, millis);
-            self.checkpoints.repaired_by = self.want_checkpoint(cx);
-            self.sources.speak_soon();
+            self.spread_given_up(cx);
         }
+    }
+
+    pub(super) fn spread_given_up(&mut self, cx: &mut Context) {
+        self.checkpoints.repaired_by = self.want_checkpoint(cx);
+        self.sources.speak_soon();
     }
 }
 
@@ -81,13 +122,20 @@ impl<O: Object> Visit<'_, O> {
         self.slot.key.kind() != Some(register::KIND)
     }
 
-    /// For an object that gives up turns now. An id from before this Unix millisecond may have run in those.
-    pub(super) fn lost_ids_before(&self) -> u64 {
-        let lead = if self.may_have_ids_from_ahead() { barred_lead_millis(self.cx) } else { 0 };
-        self.replica.lost_by_millis(self.cx) + lead
+    /// For an object that gives up turns now. An id from these times may have run in those.
+    pub(super) fn lost_ids(&self) -> IdTimes {
+        let lost_by = self.replica.lost_by_millis(self.cx);
+        if !self.may_have_ids_from_ahead() {
+            return IdTimes::of(0..lost_by);
+        }
+        let mut times = IdTimes::of(0..lost_by + barred_lead_millis(self.cx));
+        if self.cx.format() >= FORMAT_6 {
+            times.join(&self.replica.shown_before_loss(self.cx, lost_by));
+        }
+        times
     }
 
-    /// If all clocks were ahead at the loss, right ids from before its time are still to come. They would all expire.
+    /// If all clocks were ahead at the loss, right ids from before its time are still to come. Those that the clocks skipped may run.
     pub(super) fn is_from_before_loss(&self, id: RequestId) -> bool {
         let (horizon, now) = (self.replica.losses.horizon(Horizon::Ids), present_millis(self.cx));
         // A peer may have begun to write format 6 before this node.
@@ -97,6 +145,9 @@ impl<O: Object> Visit<'_, O> {
         let is_new = is_loss_to_come && id.unix_millis().abs_diff(now) <= PUNCTUAL_MILLIS;
         let unbarred_lead = if self.may_have_ids_from_ahead() { 0 } else { lead };
         id.unix_millis() + unbarred_lead < horizon && !is_new
+            || has_epoch
+                && self.may_have_ids_from_ahead()
+                && self.replica.losses.details().bars(id.unix_millis())
     }
 
     /// After a loss in format 4 or 5: whether an id that has no outcome may have run in a lost turn, though it is dated after the loss.

@@ -14,11 +14,11 @@ use trellis_lattice::{Dot, Malformed, Object, Point, Seen, changes_of_delta};
 
 use super::epochs::next_lineage;
 use super::losses::Span;
+use crate::Frontier;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
 use crate::replication::stream::Change;
-use crate::{Frontier, IdTimes};
 
 /// At 500 turns a second, an object would take 70 years for so many.
 const TURNS_PER_LINEAGE: u64 = 1 << 40;
@@ -66,7 +66,7 @@ impl<O: Object> Visit<'_, O> {
     /// A peer's outcomes after the position `parted_at` may be of the lost turns.
     pub(super) fn begin_lineage(&mut self, named: u64, parted_at: u64) {
         // Nothing names the ids of the lost turns, so a repeat of any earlier id might run a second time.
-        let lost_ids = IdTimes::of(0..self.lost_ids_before());
+        let lost_ids = self.lost_ids();
         let head = &mut self.slot.head;
         head.expired.join(&lost_ids);
         let turn = head.turn.max(lowest_turn_of(lineage_of(named)));

@@ -19,7 +19,7 @@ use crate::disk::job::object_key;
 use crate::object::history::EXPIRY_SLACK_MILLIS;
 use crate::object::visit::Visit;
 use crate::store::{Hole, Table, fingerprint};
-use crate::{Frontier, ShardId, wire};
+use crate::{Frontier, IdTimes, ShardId, wire};
 
 /// Each checkpoint of the shard holds them all. So beyond these, the oldest leave only their objects' hashes.
 const MAX_NOTES: usize = 512;
@@ -138,6 +138,10 @@ pub enum Horizon {
     Epoch = 2,
 }
 
+/// In format 6 these keys of [`LossDetails::found_through`] begin intervals of barred ids, which end at their values. A hash that
+/// falls among them has an edit's number for its value, and so bars nothing.
+const BARRED_FROM: u64 = 1 << 40;
+
 impl LossDetails {
     pub fn horizon(&self, horizon: Horizon) -> u64 {
         self.found_through.get(&(horizon as u64)).copied().unwrap_or(0)
@@ -145,6 +149,13 @@ impl LossDetails {
 
     pub fn raise_horizon(&mut self, horizon: Horizon, millis: u64) {
         self.note_found(horizon as u64, millis);
+    }
+
+    /// Whether the clocks had shown this Unix millisecond before some loss.
+    pub fn bars(&self, millis: u64) -> bool {
+        self.found_through
+            .range(BARRED_FROM..=millis.max(BARRED_FROM))
+            .any(|(start, end)| (*start..*end).contains(&millis))
     }
 
     fn note_lost(&mut self, name: u64, after: u64) {
@@ -225,6 +236,14 @@ impl Losses {
     pub fn raise_horizon(&mut self, horizon: Horizon, millis: u64) {
         self.details.raise_horizon(horizon, millis);
         self.reindex();
+    }
+
+    /// Says whether that is news.
+    pub fn bar(&mut self, times: &IdTimes) -> bool {
+        let before = self.digest;
+        times.intervals().for_each(|it| self.details.note_found(it.start.max(BARRED_FROM), it.end));
+        self.reindex();
+        self.digest != before
     }
 
     /// Returns the objects of which there is news.

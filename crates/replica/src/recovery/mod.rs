@@ -37,6 +37,7 @@ pub mod fragments;
 pub mod gate;
 pub mod given_up;
 pub mod given_up_outcomes;
+pub mod hindsight;
 pub mod lineage;
 mod log_copy;
 mod logged_outcomes;
@@ -700,6 +701,7 @@ impl<O: Object> Shard<O> {
 
     pub fn tick_repair(&mut self, cx: &mut Context) {
         self.replica.tick_acceptance(cx);
+        self.replica.tick_clock_history(cx);
         self.tick_recount(cx);
         // Until then a crash would lose the copies in memory, and the edits in the log that build on them.
         if self.replica.checkpoints.stored < self.replica.checkpoints.repaired_by {
@@ -756,7 +758,7 @@ impl<O: Object> Shard<O> {
     fn on_losses(&mut self, cx: &mut Context, record: LossRecord, details: LossDetails) {
         self.replica.sources.loss_record = crate::replication::progress::PeersLosses::Received;
         let losses = &mut self.replica.losses;
-        let before = losses.digest();
+        let (before, epoch) = (losses.digest(), losses.epoch());
         let mut news = losses.merge(record, details);
         if losses.digest() == before {
             return;
@@ -766,6 +768,9 @@ impl<O: Object> Shard<O> {
             self.cache.slots.values().map(|slot| &slot.key).filter(|key| losses.is_orphan(key)).cloned(),
         );
         self.replica.tasks.extend(news.into_iter().map(|key| (key, Task::NewsOfLosses)));
+        if self.replica.losses.epoch() > epoch {
+            self.replica.write_present(cx);
+        }
         let generation = self.replica.want_checkpoint(cx);
         if self.replica.losses.is_unaccepted() {
             // The node that told of it may be waiting to leave.

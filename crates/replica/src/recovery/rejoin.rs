@@ -455,7 +455,7 @@ impl Replica {
             progress,
             baseline,
         };
-        self.send(cx, from, Lane::Order, &Message::Rejoined(Box::new(answer)));
+        self.send(cx, from, Lane::Order, &Message::Rejoined(self.with_hindsight(cx, Box::new(answer))));
     }
 
     pub fn on_rejoined(&mut self, cx: &mut Context, from: NodeId, mut answer: Rejoined) {
@@ -889,7 +889,7 @@ impl Replica {
         self.doubt_earlier_edits(cx);
         self.note_first_disk(cx, me);
         self.note_rejoined(cx, me);
-        self.write(cx, &Record::Present(cx.expiry.present()));
+        self.write_present(cx);
         self.settle(cx);
         self.tick_progress(cx, self.tenancy.others());
     }

@@ -57,7 +57,7 @@ impl Replica {
         self.lives.restore(&state.lives);
         (self.standing.disk, self.standing.first_disk_of) = (state.disk, state.first_disk_of);
         self.standing.may_lack_earlier_edits = state.may_lack_earlier_edits;
-        self.standing.past = state.seat_past;
+        self.standing.past = state.seat_past.body;
         self.checkpoints.was_base_lost = state.was_base_lost;
         self.checkpoints.salvage.gaps = state.gaps;
         (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
@@ -71,6 +71,7 @@ impl Replica {
         self.damage.stored_acceptance = StoredAcceptance::restored(state.accepted, state.raft.era);
         self.damage.note_former_have(&state.former_have);
         self.losses.merge(state.losses, state.loss_details);
+        self.restore_hindsight(cx, &state.seat_past.hindsight);
         state.deadlines.iter().for_each(|(deadline, key)| self.deadlines.set(key, Some(*deadline)));
         state.untidy.iter().for_each(|key| _ = self.untidy.insert(key));
         self.stability.note_passed_edits(state.passed_edits);
@@ -106,6 +107,7 @@ impl<O: Object> Shard<O> {
         if replica.checkpoints.has_discarded(generation) {
             return Ok(());
         }
+        replica.replay_hindsight(cx, &record);
         replica.unspread.note_record(cx, &record);
         replica.compare_with_store(generation, &record);
         let Some(record) = replica.unless_landmark(generation, record) else { return Ok(()) };
@@ -177,7 +179,7 @@ impl<O: Object> Shard<O> {
             }
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
-            Record::Present(millis) => cx.expiry.corroborate(millis, false),
+            Record::Present(millis) => cx.expiry.corroborate(millis.body, false),
             Record::Reached(_)
             | Record::Acknowledged(_)
             | Record::Unspread(_)

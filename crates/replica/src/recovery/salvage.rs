@@ -157,6 +157,7 @@ impl<O: Object> Shard<O> {
         self.replica.weigh_hole(Some(generation));
         let checkpoints = &self.replica.checkpoints;
         if checkpoints.salvage.hole == Hole::Matters && !checkpoints.has_discarded(generation) {
+            self.replica.replay_hindsight(cx, &record);
             self.replica.unspread.note_record(cx, &record);
             self.replica.salvage_record(cx, generation, record);
         } else if self.replay(cx, generation, record).is_err() {

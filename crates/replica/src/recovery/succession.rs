@@ -125,7 +125,7 @@ impl Replica {
                 self.tenancy.left_promises.clone().unwrap_or_else(|| Box::new(self.promises(None)));
             promises.is_vouched_for = self.standing.last_tenants_word.is_given;
             self.standing.last_tenants_word.asked_at = Some(cx.now());
-            self.send(cx, from, Lane::Order, &Message::Promises(since, Some(promises)));
+            self.send(cx, from, Lane::Order, &Message::Promises(since, self.with_epoch(Some(promises))));
         }
     }
 

@@ -22,7 +22,7 @@ impl Replica {
             first_disk_of: self.standing.first_disk_of,
             may_lack_earlier_edits: self.standing.may_lack_earlier_edits,
             accepted: self.acceptance_to_store(cx),
-            seat_past: self.standing.past.clone(),
+            seat_past: self.with_hindsight(cx, self.standing.past.clone()),
             ..State::default()
         }
     }

@@ -148,7 +148,11 @@ impl<O: Object> Visit<'_, O> {
             Need::NewId(id) if self.is_ahead_of_a_lost_turn(id) => Passage::Refuse(Refusal::IdAhead),
             Need::NewId(id) if self.may_be_of_a_lost_turn(id) => Passage::Refuse(Refusal::IdExpired),
             Need::IdLead(lead) if lead > allowed_lead(self.cx) => Passage::Refuse(Refusal::IdAhead),
-            Need::Id(_) | Need::NewId(_) | Need::IdLead(_) => Passage::Go,
+            // That record may bar the id.
+            Need::NewId(_) => {
+                Passage::wait_if(self.replica.losses.epoch() > 0 && self.awaits_record_of_losses())
+            }
+            Need::Id(_) | Need::IdLead(_) => Passage::Go,
         };
         debug_assert!(!must_go || passage == Passage::Go, "invariant: a clear shard holds nothing up");
         passage
