@@ -3,15 +3,21 @@
 //! A session cannot tell a lost copy of its earlier edit from a late one. So the later edit is taken without it, and its rows
 //! stay until a copy has come, from which they then take their part. No copy may ever come, so the wait has an end, and a list
 //! has only so many.
+//!
+//! A caller may repeat the earlier edit under a token that has seen the later one. The count then [voids] it. That alone can give
+//! back what a removal has taken, so a step asks for the [`Verdicts`] before it drops or masks a row.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::binding::Order;
-use super::count::Context;
-use super::row::{Row, unpack};
+use super::binding::{NewBinding, Order};
+use super::count::{Context, Fate};
+use super::long::Long;
+use super::pile::Judged;
+use super::row::{Row, Rows, unpack};
+use super::sum::is_made;
 use super::work::ROW_READ;
 use super::{Items, Part};
-use crate::{Cut, EditId, Rejected, Submission};
+use crate::{Cut, Dot, EditId, Point, Rejected, Submission};
 
 /// Each counts once for every row that awaits it.
 const MAX_AWAITED: usize = 4096;
@@ -34,8 +40,13 @@ impl Submission<'_> {
 }
 
 impl Order {
+    /// Its last day, if that ever comes.
+    pub fn end_of_wait(&self) -> Option<u64> {
+        Some(self.last_day).filter(|day| (1..NO_LAST_DAY).contains(day))
+    }
+
     pub fn has_lapsed(&self, cut: &Cut) -> bool {
-        (1..u64::from(cut.days.0)).contains(&self.last_day)
+        self.end_of_wait().is_some_and(|day| day < u64::from(cut.days.0))
     }
 }
 
@@ -53,14 +64,18 @@ impl Items {
     }
 }
 
-/// Whether the row was taken without some edit that it names, from format 6 on.
+/// The edits that a removal of format 6 has in its `after`.
 #[inline]
-pub(super) fn has_awaited(row: &Row) -> bool {
-    !row.binding.is_empty() && row.binding.order().last_day > 0
+pub(super) fn followed<'a>(row: &Row<'a>) -> impl Iterator<Item = EditId> + use<'a> {
+    let order =
+        if row.kind.is_removal() && !row.binding.is_empty() { row.binding.order() } else { Order::default() };
+    row.binding.names().take(if order.last_day > 0 { order.followed } else { 0 })
 }
 
-/// Whether the removal was bound anew, under a token that has seen `later`, which awaits it and takes what it leaves.
+/// Whether the removal was bound anew, under a token that has seen `later`, which [follows](followed) it and takes what it leaves.
 /// Each would take the other, and the item would vanish. So the removal is *void*: it takes nothing, not even what followed `later`.
+///
+/// An erase has the last word on the removals that it finds agreed, so nothing voids a mask.
 ///
 /// `parts` has the rows of the removal's copy, and may have others.
 pub(super) fn voids<'a>(
@@ -74,29 +89,90 @@ pub(super) fn voids<'a>(
             && left.kind.can_stand()
             && [removal, later].iter().all(|it| it.kind.reaches(it.field, left.field))
     };
-    later.id != removal.id
-        && has_awaited(later)
-        && later.binding.names().any(|id| id == removal.id)
+    !cx.is_masked
+        && later.id != removal.id
+        && removal.kind.is_removal()
+        && followed(later).any(|id| id == removal.id)
         && cx.covers(removal.binding, later)
         && parts.any(are_both_over)
 }
 
-/// The indexes of the removals that another of these rows [voids], in order.
+/// The indexes of the removals that are marked as void, or that another of these rows [voids], in order.
 #[inline]
 pub(super) fn void_removals<'r, 'a: 'r>(
     cx: Context,
     rows: impl Iterator<Item = &'r Row<'a>> + Clone,
 ) -> Vec<usize> {
-    let mut awaiting = BTreeMap::<EditId, Vec<&Row>>::new();
-    for later in rows.clone().filter(|it| it.kind.is_removal() && has_awaited(it)) {
-        later.binding.names().for_each(|id| awaiting.entry(id).or_default().push(later));
+    let (mut awaiting, mut has_mark) = (BTreeMap::<EditId, Vec<&Row>>::new(), false);
+    for row in rows.clone().filter(|it| it.kind.is_removal() && !it.binding.is_empty()) {
+        has_mark |= row.binding.order().is_void;
+        followed(row).for_each(|id| awaiting.entry(id).or_default().push(row));
     }
-    if awaiting.is_empty() {
+    if awaiting.is_empty() && !has_mark {
         return Vec::new();
     }
     let is_void = |row: &Row| {
         let mut later = awaiting.get(&row.id).into_iter().flatten();
-        row.kind.is_removal() && later.any(|it| voids(cx, it, row, rows.clone().copied()))
+        row.binding.order().is_void || later.any(|it| voids(cx, it, row, rows.clone().copied()))
     };
     rows.clone().enumerate().filter(|it| is_void(it.1)).map(|it| it.0).collect()
+}
+
+/// What a step must know of a pile's agreed removals, before it drops or masks any row.
+#[derive(Default)]
+pub(super) struct Verdicts {
+    /// Their marks must stay, since what voids them may go first.
+    void: BTreeSet<(Dot, u8)>,
+    /// An edit that is not agreed may yet void these. What they take would then stand again.
+    open: BTreeSet<(Dot, u8)>,
+}
+
+impl Verdicts {
+    /// `may_see_more` says whether a removal may cover a row that is not agreed.
+    pub fn of(cx: Context, rows: &Judged, may_see_more: impl Fn(&Row) -> bool) -> Self {
+        let key = |row: &Row| (row.dot, row.part);
+        let void = void_removals(cx, rows.iter().map(|it| &it.0));
+        let (void, mut open) =
+            (BTreeSet::from_iter(void.into_iter().map(|at| key(&rows[at].0))), BTreeSet::new());
+        for copy in rows.chunk_by(|a, b| a.0.dot == b.0.dot) {
+            let parts = || copy.iter().map(|it| &it.0).filter(|it| !is_made(it));
+            for row in parts().filter(|it| it.kind.is_removal() && !it.binding.is_empty() && !cx.is_masked) {
+                let leaves_any =
+                    parts().any(|it| it.kind.can_stand() && row.kind.reaches(row.field, it.field));
+                if leaves_any && !void.contains(&key(row)) && may_see_more(row) {
+                    open.insert(key(row));
+                }
+            }
+        }
+        Self { void, open }
+    }
+
+    /// The binding of a void removal that has no mark yet.
+    pub fn mark(&self, row: &Row) -> Option<NewBinding> {
+        self.void.contains(&(row.dot, row.part)).then(|| row.binding.with_void(true))?
+    }
+
+    /// Whether it is a part of a copy with an open removal. The rule needs them all.
+    pub fn is_open(&self, row: &Row) -> bool {
+        !is_made(row) && self.open.range((row.dot, 0)..=(row.dot, u8::MAX)).next().is_some()
+    }
+
+    /// Gives the rows the fates that they would have if every open removal were void. What is spent then is so for good.
+    /// Returns the index of each row whose fate that changes, with the fate that it had.
+    pub fn spare(&self, cx: Context, rows: &mut Judged) -> Vec<(usize, Fate)> {
+        if self.open.is_empty() {
+            return Vec::new();
+        }
+        let (mut bytes, origins) = (Vec::new(), cx.seen.origins());
+        for (row, _) in rows.iter() {
+            let marked = self.open.get(&(row.dot, row.part)).and_then(|_| row.binding.with_void(true));
+            row.rebound(&marked).write(&mut bytes, origins);
+        }
+        let long = Long::new(cx, Rows { bytes: &bytes, origins });
+        let spare = |(at, (row, fate)): (usize, &mut (Row, Fate))| {
+            let before = std::mem::replace(fate, long.tally(Point::Agreed).fate(row));
+            (before != *fate).then_some((at, before))
+        };
+        rows.iter_mut().enumerate().filter_map(spare).collect()
+    }
 }

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::binding::{NewBinding, Order};
+use super::erased::Masks;
 use super::pile::Pile;
 use super::replay::order;
 use super::row::{Age, Kind, MAX_PLACE, Row, unpack};
@@ -134,7 +135,7 @@ impl Items {
         let saw = self.bindable(saw, ahead);
 
         let batch = if parts.len() > 1 { (xxh3_64(&request.edit) as u32).max(1) } else { 0 };
-        let name = Name { id, item: Name::ANY_ITEM, body: 0 };
+        let name = Name::of_any_request(id);
         let (was_current, is_resent) = (token.saw.covers(merged), request.answered.is_some());
         let mut items = ItemFilter::default();
         parts.iter().for_each(|part| items.join(ItemFilter::of(Name::hash_of_item(part.item))));
@@ -198,12 +199,19 @@ impl Items {
         let [mut of_adds, mut of_takers] = <[SmallVec<[(EditId, Role); 8]>; 2]>::default();
         let (mut clock, saw) = (terms.clock, self.saw_of(terms, item));
         let named = in_token.map(|id| (id, false)).chain(in_after.map(|id| (id, true)));
+        // It must be able to [void](super::awaited::voids) a repeat of each edit that it follows.
+        let may_void = terms.submission.is_of_format_6 && takers.iter().any(|it| it.kind.is_removal());
+        let is_erased =
+            |id| self.is_erasing() && Masks::of(&self.piles, pile.cx, item).dots_of(id).next().is_some();
         for (id, is_in_after) in named.filter(|it| it.0 != terms.id) {
             let mut copies = SmallVec::<[_; 4]>::from_iter(
                 pile.rows_with(id)
                     .map(|row| (row.part, row.place, row.kind == Kind::Decrease, saw.has(row.dot))),
             );
             let is_covered = copies.iter().any(|it| it.3);
+            if may_void && is_in_after && (!copies.is_empty() || is_erased(id)) {
+                of_takers.push((id, Role::Followed));
+            }
             copies.sort_unstable();
             copies.dedup_by_key(|it| it.0);
             let passed = if is_in_after { token.clock.min(terms.clock) } else { token.clock };
@@ -225,15 +233,21 @@ impl Items {
                 of_adds.push((id, role.max(Role::Followed)));
             }
         }
-        let [add_order, order] = [&mut of_adds, &mut of_takers].map(|names| {
-            names.sort_unstable();
-            names.dedup_by_key(|it| it.0);
-            names.sort_by_key(|it| it.1);
-            let [awaited, followed, held] = [Role::Awaited, Role::Followed, Role::Held]
-                .map(|last| names.partition_point(|it| it.1 <= last));
-            let last_day = if awaited > 0 { terms.submission.last_day_awaited() } else { 0 };
-            Order { awaited, followed, held, clock: if held > followed { token.clock } else { 0 }, last_day }
-        });
+        let [add_order, order] =
+            [(&mut of_adds, false), (&mut of_takers, may_void)].map(|(names, may_void)| {
+                names.sort_unstable();
+                names.dedup_by_key(|it| it.0);
+                names.sort_by_key(|it| it.1);
+                let [awaited, followed, held] = [Role::Awaited, Role::Followed, Role::Held]
+                    .map(|last| names.partition_point(|it| it.1 <= last));
+                let last_day = if awaited > 0 || may_void && followed > 0 {
+                    terms.submission.last_day_awaited()
+                } else {
+                    0
+                };
+                let clock = if held > followed { token.clock } else { 0 };
+                Order { awaited, followed, held, clock, last_day, is_void: false }
+            });
         let is_named = |id| of_takers.iter().any(|it| it.0 == id);
         let spans = if takes { self.spans_of(terms, item, pile, takers, is_named) } else { Vec::new() };
         let unnamed = self.unnamed_of(terms, item);

@@ -19,6 +19,8 @@ pub(super) struct Settled {
     pub has_seal: bool,
     /// Some rows may be [masked](super::erased).
     pub is_erasing: bool,
+    /// An entry of format 6 has found it so. Rows are masked as they are agreed, before the entry tells its format.
+    pub is_erasing_in_format_6: bool,
     pub left: Left,
 }
 
@@ -34,6 +36,8 @@ pub(super) struct Left {
     pub sealed_in: Option<u64>,
     /// What rows are kept for that would otherwise be gone.
     pub awaited: Seen,
+    /// The first [last day](super::binding::Order::last_day) of the old rows that await an edit. They get a pass after it.
+    pub last_day: Option<u64>,
     /// The retired origins that no row has any more.
     pub idle_origins: u32,
 }
@@ -49,12 +53,14 @@ impl Settled {
             forgotten: Forgotten::NONE,
             has_seal: false,
             is_erasing: false,
+            is_erasing_in_format_6: false,
             left: Left {
                 standing: 0,
                 bought: 0,
                 young_id: None,
                 sealed_in: None,
                 awaited: Seen::NONE,
+                last_day: None,
                 idle_origins: 0,
             },
         };
@@ -83,12 +89,28 @@ impl Settled {
     }
 
     pub fn write(settled: Option<&Self>, origins: Origins, out: &mut Vec<u8>) {
-        let Some(Self { bought, turn, passed, before_absence, forgotten, has_seal, is_erasing, left }) =
-            settled
+        let Some(Self {
+            bought,
+            turn,
+            passed,
+            before_absence,
+            forgotten,
+            has_seal,
+            is_erasing,
+            is_erasing_in_format_6,
+            left,
+        }) = settled
         else {
             return out.put_byte(0);
         };
-        let flags = [*has_seal, *is_erasing, !forgotten.ids.is_empty(), before_absence.is_some()];
+        let flags = [
+            *has_seal,
+            *is_erasing,
+            !forgotten.ids.is_empty(),
+            before_absence.is_some(),
+            *is_erasing_in_format_6,
+            left.last_day.is_some(),
+        ];
         out.put_byte(1 + flags.iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(*flag)));
         before_absence.iter().for_each(|seen| origins.put_seen(out, seen));
         [bought, passed, &left.awaited].into_iter().for_each(|seen| origins.put_seen(out, seen));
@@ -97,14 +119,16 @@ impl Settled {
         for number in [left.young_id, left.sealed_in] {
             out.put_number(number.map_or(0, |it| it.saturating_add(1)));
         }
+        left.last_day.into_iter().for_each(|day| out.put_number(day));
         forgotten.write(out);
     }
 
     pub fn read(reader: &mut Reader, origins: Origins) -> Result<Option<Box<Self>>, Malformed> {
-        let [has_seal, is_erasing, has_ids, has_absence] = match reader.byte()? {
-            0 => return Ok(None),
-            tag => [1, 2, 4, 8].map(|bit| (tag - 1) & bit != 0),
-        };
+        let [has_seal, is_erasing, has_ids, has_absence, is_erasing_in_format_6, has_last_day] =
+            match reader.byte()? {
+                0 => return Ok(None),
+                tag => [1, 2, 4, 8, 16, 32].map(|bit| (tag - 1) & bit != 0),
+            };
         let mut seen = || origins.read_seen(reader);
         let before_absence = has_absence.then(|| seen().map(Box::new)).transpose()?;
         let (bought, passed, awaited, turn) = (seen()?, seen()?, seen()?, reader.number()?);
@@ -115,6 +139,7 @@ impl Settled {
             idle_origins: count()?,
             young_id: reader.number()?.checked_sub(1),
             sealed_in: reader.number()?.checked_sub(1),
+            last_day: has_last_day.then(|| reader.number()).transpose()?,
             awaited,
         };
         Ok(Some(Box::new(Self {
@@ -125,6 +150,7 @@ impl Settled {
             forgotten: Forgotten::read(reader, has_ids)?,
             has_seal,
             is_erasing,
+            is_erasing_in_format_6,
             left,
         })))
     }

@@ -214,6 +214,7 @@ impl History {
             edit: encode(&parts),
             id: Some(id(now, now)),
             only_seen: r.random_ratio(2, 3),
+            await_after: self.replicas[at].is_of_format_6 && after.len() % 2 == 1,
             after,
             ..EditRequest::default()
         };

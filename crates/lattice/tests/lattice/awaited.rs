@@ -1,7 +1,7 @@
 //! Edits that say `await_after`, and the earlier ones that come late or never.
 
 use trellis_lattice::list::{Edit, Operation};
-use trellis_lattice::{Cut, EditRequest, Rejected, Token};
+use trellis_lattice::{Cut, EditRequest, Garbage, Object, Rejected, Token};
 
 use crate::replica::{Entry, FORMATS, Replica, id, sealed};
 
@@ -135,6 +135,121 @@ fn an_awaited_edit_takes_nothing_after_a_collection_that_it_outlasts() {
     }
 }
 
+fn erase(list: &mut Replica) -> Entry {
+    let entry = Entry { operation: Some(Operation::Erase.encode()), ..list.entry() };
+    list.take(&entry);
+    list.reload();
+    entry
+}
+
+#[test]
+fn a_collection_that_lacks_the_later_edit_keeps_what_the_awaited_one_has_taken() {
+    for padding in [0, 600] {
+        for earlier in [&[set(2)][..], &[REMOVE, add(2)]] {
+            let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+            send(&mut west, &awaiting(2, set(9))).unwrap();
+            // At east, the repeat takes a third set which has replaced the second, and the adds after that.
+            let mut token = west.read(Token::default()).unwrap();
+            east.submit(&sealed(3, &[set(5)]), &token).unwrap();
+            (0..padding).for_each(|_| _ = east.plain(add(1)));
+            token.join(&east.read(Token::default()).unwrap());
+            east.submit(&sealed(1, earlier), &token).unwrap();
+            (0..3).for_each(|_| collect_on(&mut east, 0));
+            assert_eq!(east.shown().quantity("milk"), 2);
+            east.merge(&west);
+            for _ in 0..4 {
+                assert_eq!(east.shown().quantity("milk"), 5 + padding, "{earlier:?}");
+                collect_on(&mut east, 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_awaited_edit_takes_nothing_though_its_replacement_is_erased() {
+    for comes_first in [false, true] {
+        let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+        send(&mut west, &awaiting(2, set(9))).unwrap();
+        east.merge(&west);
+        let entry = erase(&mut west);
+        if !comes_first {
+            east.take(&entry);
+        }
+        east.plain(set(5));
+        send(&mut east, &sealed(1, &[set(2)])).unwrap();
+        if comes_first {
+            east.take(&entry);
+        }
+        west.merge(&east);
+        for mut list in [west, east] {
+            for _ in 0..4 {
+                assert_eq!(list.shown().quantity("milk"), 5);
+                collect_on(&mut list, 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_awaited_edit_takes_nothing_though_its_first_copy_is_erased() {
+    let [mut west, mut east, mut north] = [1, 2, 3].map(Replica::list_of_format_6);
+    send(&mut east, &sealed(1, &[set(2)])).unwrap();
+    erase(&mut east);
+    send(&mut west, &awaiting(2, set(9))).unwrap();
+    north.submit(&sealed(1, &[set(2)]), &west.read(Token::default()).unwrap()).unwrap();
+    east.merge(&north);
+    east.take(&east.entry());
+    east.reload();
+    east.merge(&west);
+    assert_eq!(east.shown().quantity("milk"), 9);
+}
+
+#[test]
+fn an_erased_repeat_takes_all_that_it_saw_in_whatever_order_that_comes() {
+    let [mut west, mut east, mut north] = [1, 2, 3].map(Replica::list_of_format_6);
+    send(&mut west, &awaiting(2, set(9))).unwrap();
+    north.plain(add(1));
+    let mut token = west.read(Token::default()).unwrap();
+    token.join(&north.read(Token::default()).unwrap());
+    east.submit(&sealed(1, &[set(2)]), &token).unwrap();
+    erase(&mut east);
+    let mut other = east.clone();
+    east.merge(&west);
+    let entry = east.entry();
+    other.merge(&north);
+    [&mut east, &mut other].into_iter().for_each(|list| _ = list.take(&entry));
+    east.merge(&north);
+    assert_eq!([east, other].map(|list| list.shown().quantity("milk")), [0, 0]);
+}
+
+#[test]
+fn what_a_checkout_has_kept_for_an_awaited_add_goes_with_the_next_one() {
+    let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+    send(&mut west, &awaiting(2, Edit::Change { item: "milk", by: -3 })).unwrap();
+    send(&mut east, &sealed(1, &[add(2)])).unwrap();
+    west.merge(&east);
+    for round in 0..2 {
+        let checkout = Operation::Checkout { shopper: "bob", round };
+        west.take(&Entry { operation: Some(checkout.encode()), ..west.entry() });
+        assert_ne!(west.object.garbage(), Garbage::None);
+        collect_on(&mut west, 0);
+    }
+    assert!(!west.bytes().windows(4).any(|it| it == b"milk"));
+}
+
+#[test]
+fn a_decrease_that_an_erase_has_kept_can_be_repeated_under_a_token_that_names_it() {
+    let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+    west.plain(add(2));
+    let decrease = awaiting(2, Edit::Change { item: "milk", by: -3 });
+    send(&mut west, &decrease).unwrap();
+    erase(&mut west);
+    assert_eq!(
+        east.submit(&decrease, &west.read(Token::default()).unwrap()).map(drop),
+        Err(Rejected::LacksFirstCopy)
+    );
+}
+
 #[test]
 fn with_plain_after_a_token_names_the_earlier_edit_and_its_repeat_is_refused() {
     for new in FORMATS {
@@ -143,6 +258,23 @@ fn with_plain_after_a_token_names_the_earlier_edit_and_its_repeat_is_refused() {
         send(&mut west, &EditRequest { await_after: false, ..awaiting(2, set(9)) }).unwrap();
         let repeat = east.submit(&sealed(1, &[set(2)]), &west.read(Token::default()).unwrap());
         assert_eq!(repeat.map(drop), Err(Rejected::LacksFirstCopy));
+    }
+}
+
+#[test]
+fn with_plain_after_a_repeat_under_the_token_of_the_later_edit_takes_nothing() {
+    for is_erased in [false, true] {
+        let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+        send(&mut west, &sealed(1, &[set(2)])).unwrap();
+        if is_erased {
+            erase(&mut west);
+        }
+        let later = EditRequest { await_after: false, ..awaiting(2, set(9)) };
+        let (accepted, _) = west.submit(&later, &Token::default()).unwrap();
+        let token = west.token_of_edit(Token::default(), &later, accepted);
+        east.submit(&sealed(1, &[set(2)]), &token).unwrap();
+        west.merge(&east);
+        assert_eq!(west.shown().quantity("milk"), 9);
     }
 }
 
@@ -183,6 +315,17 @@ fn a_list_awaits_only_so_many_edits_and_none_for_over_a_month() {
     collect_on(&mut west, 32);
     assert!(west.bytes().len() < 300, "{} bytes", west.bytes().len());
     assert_eq!(send(&mut west, &naming(200, REMOVE)), Ok(()));
+}
+
+#[test]
+fn an_idle_list_asks_for_a_collection_once_a_wait_is_over() {
+    let mut west = Replica::list_of_format_6(1);
+    send(&mut west, &awaiting(2, REMOVE)).unwrap();
+    collect_on(&mut west, 0);
+    let is_due_on = |day| west.object.cut(&Cut { days: (day, day), ..Cut::default() }, |_| false).is_some();
+    assert_eq!((west.object.garbage(), is_due_on(31), is_due_on(32)), (Garbage::Little, false, true));
+    collect_on(&mut west, 32);
+    assert_eq!(west.object.garbage(), Garbage::None);
 }
 
 #[test]

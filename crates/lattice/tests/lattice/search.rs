@@ -198,6 +198,56 @@ fn unread_runs(seed: u64) -> (World, Vec<Step>) {
     (world, steps)
 }
 
+/// A session hears few answers, so its edits await each other. It reads, and repeats them under its newer tokens.
+fn rebound_edits(seed: u64) -> (World, Vec<Step>) {
+    let r = &mut SmallRng::seed_from_u64(seed);
+    let world = World::new(list::KIND, 4, 2, *[0, 1, 256].choose(r).unwrap());
+    let mix = Mix {
+        kind: list::KIND,
+        items: &["milk"],
+        removals: *[60, 300].choose(r).unwrap(),
+        has_fields: r.random_ratio(1, 4),
+    };
+    let rare = [(); 5].map(|()| r.random_range(0..3));
+    let weights: Vec<u32> = [8, 16, 8, 2, 2].into_iter().chain(rare).collect();
+    let (mut steps, mut own, mut made) = (vec![], vec![], 0);
+    for _ in 0..r.random_range(12..40) {
+        let (at, millis) = (r.random_range(0..4), 50 + made as u64);
+        let parts = (0..*[1, 1, 1, 3].choose(r).unwrap()).map(|_| mix.part(r)).collect();
+        match *Vec::from_iter(0..weights.len()).choose_weighted(r, |it| weights[*it]).unwrap() {
+            1 if !own.is_empty() => {
+                let (request, newer_token) = (*own.choose(r).unwrap(), r.random_ratio(3, 4));
+                steps.push(Step::Copy { request, at, heard: false, newer_token })
+            }
+            0 | 1 => {
+                let (at, heard) = (r.random_ratio(2, 3).then_some(at), r.random());
+                steps.push(Step::Edit { session: 0, parts, millis, manner: Manner::Sealed, at, heard });
+                own.push(made);
+                made += 1;
+            }
+            2 => steps.push(Step::Read { session: 0, at }),
+            3 => steps.push(Step::Pass { from: r.random_range(0..4), to: at, way: Way::Fetch }),
+            4 => {
+                steps.push(Step::Edit {
+                    session: 1,
+                    parts,
+                    millis,
+                    manner: Manner::Plain,
+                    at: Some(at),
+                    heard: true,
+                });
+                made += 1;
+            }
+            5 => steps.push(Step::Erase { at }),
+            6 => steps.push(Step::Agree { at, checkout: r.random() }),
+            7 => steps.push(Step::Collect { at }),
+            8 => steps.extend([Step::Age(millis), Step::Heal]),
+            _ => steps.push(Step::Heal),
+        }
+    }
+    (world, steps)
+}
+
 fn run(world: &World, steps: &[Step]) -> Result<Met, String> {
     let mut world = world.clone();
     or_panic(|| steps.iter().try_for_each(|step| world.step(step)).and_then(|()| world.finish()))?;
@@ -352,6 +402,18 @@ fn a_sessions_edits_keep_their_order_whichever_copies_a_replica_has(formats: For
 fn a_session_that_does_not_read_takes_its_own_edits_and_no_others(formats: Formats) {
     let met = search(unread_runs, formats, 3000);
     assert!(met["a resent copy"] > 200 && met["an exact view of a long item"] > 200, "too tame: {met:#?}");
+}
+
+#[test]
+fn an_awaited_edit_that_is_repeated_under_a_newer_token_shows_what_the_oracle_says() {
+    search(rebound_edits, Formats::Six, 10_000);
+    let has_void_removal = |seed: &u64| {
+        let (mut world, steps) = Formats::Six.apply(*seed, rebound_edits(*seed));
+        steps.iter().try_for_each(|step| world.step(step)).and_then(|()| world.finish()).unwrap();
+        world.has_void_removal()
+    };
+    let voids = (0..1000).filter(has_void_removal).count();
+    assert!(voids > 50, "too tame: {voids}");
 }
 
 /// Three replicas and one item. Replicas that no step has named yet are alike, so only the first of them is tried.

@@ -1,35 +1,46 @@
 //! The [void](crate::items::awaited::voids) removals of a long pile.
 
 use std::collections::BTreeSet;
-use std::iter::successors;
 
 use super::Source;
-use super::tally::{FIRST_DOT, Tally};
-use crate::items::awaited::{has_awaited, voids};
+use super::tally::{Tally, dots_under};
+use crate::EditId;
+use crate::items::awaited::{followed, voids};
 use crate::items::row::Row;
 use crate::items::tree::Only;
 
 impl Tally {
-    /// Says whether this new removal voids one that has been counted.
-    pub(super) fn note_awaiting(&mut self, source: Source, later: &Row) -> bool {
+    /// Says whether the copy of this new removal voids one that has been counted. All its removals follow the same edits.
+    pub(super) fn note_removal(&mut self, source: Source, later: &Row) -> bool {
+        if self.removers.get((later.id, later.dot)).is_some() {
+            return false;
+        }
+        self.removers.insert(Only((later.id, later.dot)));
         let mut has_voided = false;
-        for id in has_awaited(later).then(|| later.binding.names()).into_iter().flatten() {
-            let key = (id, later.dot, later.part);
-            if self.awaiting.get(key).is_none() {
-                self.awaiting.insert(Only(key));
+        for id in followed(later) {
+            if self.awaiting.get((id, later.dot)).is_none() {
+                self.awaiting.insert(Only((id, later.dot)));
+                let is_voided = |removal: Row| {
+                    source.cx.covers(removal.binding, later)
+                        && source
+                            .rows_at(later.dot)
+                            .any(|it| voids(source.cx, &it, &removal, source.rows_at(removal.dot)))
+                };
                 has_voided |=
-                    self.rows_with(source, id).any(|it| voids(source.cx, later, &it, source.rows_at(it.dot)));
+                    dots_under(&self.removers, id).flat_map(|dot| source.rows_at(dot)).any(is_voided);
             }
         }
         has_voided
     }
 
+    /// The rows of the copies whose removals follow this edit.
+    pub fn awaiting<'a>(&self, source: Source<'a>, id: EditId) -> impl Iterator<Item = Row<'a>> {
+        dots_under(&self.awaiting, id).flat_map(move |dot| source.rows_at(dot))
+    }
+
     pub(super) fn is_void(&self, source: Source, removal: &Row) -> bool {
-        let first_from =
-            |dot, part| self.awaiting.first_from((removal.id, dot, part)).filter(|it| it.0.0 == removal.id);
-        successors(first_from(FIRST_DOT, 0), |Only((_, dot, part))| first_from(*dot, part + 1))
-            .filter_map(|Only((_, dot, part))| source.row(dot, part))
-            .any(|later| voids(source.cx, &later, removal, source.rows_at(removal.dot)))
+        let voids_it = |later: Row| voids(source.cx, &later, removal, source.rows_at(removal.dot));
+        removal.binding.order().is_void || self.awaiting(source, removal.id).any(voids_it)
     }
 
     /// Nothing else gives back what a removal has taken.
