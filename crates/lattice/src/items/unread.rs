@@ -133,7 +133,9 @@ impl Items {
         let has_no_shadow = |last: &Dot| {
             !self.seen.merged.iter().any(|it| it.origin.is_shadow() && last.origin.stands_for(it.origin))
         };
-        for last in self.seen(Point::Merged).iter().filter(|it| !saw.has(*it)).filter(has_no_shadow) {
+        for last in
+            self.seen(Point::Merged).iter().filter(|it| it.is_edit() && !saw.has(*it)).filter(has_no_shadow)
+        {
             let span = Span { origin: last.origin, after: saw.get(last.origin), last: last.number };
             let mut dots = pile.within(span).map(|row| row.dot).enumerate().peekable();
             while let Some((_, dot)) = dots.next_if(|(nth, dot)| *nth < MAX_ROWS_PASSED && is_own(*dot)) {
