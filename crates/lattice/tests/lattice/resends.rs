@@ -58,9 +58,13 @@ impl Rescue {
 
     /// No row waits for the `retired` dots afterwards.
     fn collect(&mut self, unsummed: u32, retired: Seen) {
+        self.west.take(&self.collection(unsummed, retired));
+    }
+
+    fn collection(&self, unsummed: u32, retired: Seen) -> Entry {
         let (seen, turn, unsummed) = (self.west.have.clone(), self.west.turn, Some(unsummed));
         let cut = Cut { seen, turn, ids_before: 200, unsummed, retired, ..Cut::default() };
-        self.west.take(&Entry { cut: Some(cut), ..self.west.entry() });
+        Entry { cut: Some(cut), ..self.west.entry() }
     }
 
     /// Says whether the later edit has got a new copy.
@@ -143,5 +147,58 @@ fn a_collected_edit_that_has_taken_its_add_is_acknowledged() {
             assert_eq!(resent.map(|it| it.1.is_some()), Ok(false), "{taker:?}");
             assert_eq!(rescue.milk_and_tea(), (milk, 0));
         }
+    }
+}
+
+#[test]
+fn a_collected_edit_takes_its_resent_add_under_that_adds_new_token() {
+    for (taker, milk) in TAKERS {
+        let (mut rescue, mut token) = (Rescue::new(&[taker], Kept::Mark), Token::default());
+        send(&mut rescue.west, &rescue.add, &mut token);
+        assert!(send(&mut rescue.west, &rescue.later, &mut token).is_some(), "{taker:?}");
+        assert_eq!(rescue.milk_and_tea(), (milk, 0), "{taker:?}");
+    }
+}
+
+/// The collection drops the first copy, and the new one is spent as late. Milk 2 is due.
+#[test]
+fn known_issue_a_collected_decrease_is_lost_if_it_stops_waiting_while_it_is_resent() {
+    for kept in [Kept::Whole, Kept::Mark] {
+        let mut rescue = Rescue::new(&[DECREASE], kept);
+        let under_way = rescue.collection(256, rescue.lost.have.clone());
+        assert_eq!(rescue.resend(), Ok(true));
+        rescue.west.take(&under_way);
+        assert_eq!(rescue.milk_and_tea(), (5, 0), "{kept:?}");
+    }
+}
+
+/// The resend is refused while the edit still waits. Afterwards it is acknowledged, since no row has the add's id.
+#[test]
+fn known_issue_a_collected_edit_misses_a_resent_add_that_is_summed_first() {
+    for (taker, milk) in TAKERS {
+        for (has_stopped_waiting, answer) in [(false, Err(Rejected::TokenTooOld)), (true, Ok(false))] {
+            let mut rescue = Rescue::new(&[taker], Kept::Whole);
+            if has_stopped_waiting {
+                rescue.collect(256, rescue.lost.have.clone());
+            }
+            rescue.west.submit(&rescue.add, &Token::default()).unwrap();
+            (50..54)
+                .for_each(|serial| _ = send(&mut rescue.west, &change(serial, 100), &mut Token::default()));
+            (0..4).for_each(|_| rescue.collect(0, Seen::NONE));
+            let resent = rescue.west.submit(&rescue.later, &rescue.token_of_later);
+            assert_eq!(resent.map(|it| it.1.is_some()), answer, "{taker:?}");
+            assert!(rescue.milk_and_tea().0 > 400 + milk, "{taker:?}");
+        }
+    }
+}
+
+/// The first copy was acknowledged, and had seen the add.
+#[test]
+fn known_issue_a_collected_edit_whose_resend_is_refused_leaves_its_add_in_full() {
+    for (taker, milk) in TAKERS {
+        let mut rescue = Rescue::new(&[taker], Kept::Mark);
+        rescue.collect(256, rescue.lost.have.clone());
+        assert!(rescue.resend().is_err(), "{taker:?}");
+        assert!(rescue.milk_and_tea().0 > milk, "{taker:?}");
     }
 }
