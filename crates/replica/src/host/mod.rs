@@ -748,9 +748,9 @@ impl<O: Object> Host<O> {
         Some((slot.head.turn, &slot.object))
     }
 
-    /// Whether the token is of the epoch that an object at this turn has here.
-    pub fn is_in_epoch_of(&self, id: ShardId, turn: u64, token: &crate::Token) -> bool {
-        self.shard(id).is_some_and(|it| it.replica.is_in_epoch_of(turn, token))
+    /// The epoch that an object at this turn has here.
+    pub fn epoch_at(&self, id: ShardId, turn: u64) -> Option<trellis_lattice::Epoch> {
+        self.shard(id).map(|it| it.replica.epoch_at(turn))
     }
 
     /// The batch with the last entries that this replica has committed by counting its own copy.

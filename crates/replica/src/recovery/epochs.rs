@@ -36,7 +36,7 @@ pub(super) fn next_lineage(cx: &Context, last: u64) -> u64 {
 impl Replica {
     /// Of an object at this turn.
     #[inline]
-    fn epoch_at(&self, turn: u64) -> Epoch {
+    pub fn epoch_at(&self, turn: u64) -> Epoch {
         let of_object = Some(lineage_of(turn)).filter(|it| begins_an_epoch(*it)).unwrap_or(0);
         Epoch { of_shard: self.losses.epoch(), of_object }
     }

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use trellis_lattice::{Key, Object, Point, Seen, list};
 use trellis_mesh::NodeId;
-use trellis_replica::{BatchId, Counters, Frontier, Host, Seat, ShardId, ShardStatus, Status, Token};
+use trellis_replica::{BatchId, Counters, Frontier, Host, Seat, ShardId, ShardStatus, Status};
 
 use super::World;
 use super::troubles::MAX_NODES;
@@ -147,11 +147,11 @@ impl World {
         }
     }
 
-    pub fn is_in_epoch_of(&self, node: NodeId, key: &Key, token: &Token) -> bool {
-        let (shard, process) = (self.shard_of(key), self.machine(node).process());
-        process.zip(self.copy_at(node, key)).is_some_and(|(process, copy)| {
-            process.hosts[shard.host(self.shape.hosts)].is_in_epoch_of(shard, copy.turn, token)
-        })
+    /// None if the node is down, or has no seat.
+    pub fn epoch_at(&self, node: NodeId, key: &Key) -> Option<trellis_lattice::Epoch> {
+        let (shard, process) = (self.shard_of(key), self.machine(node).process()?);
+        let turn = self.copy_at(node, key).map_or(0, |it| it.turn);
+        process.hosts[shard.host(self.shape.hosts)].epoch_at(shard, turn)
     }
 
     /// A token may leave a dot out only if that was agreed before a retirement that the token includes.
