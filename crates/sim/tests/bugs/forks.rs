@@ -150,6 +150,39 @@ fn a_disk_that_returns_brings_a_skipped_edit_once_and_no_saved_one_again() {
     }
 }
 
+const FORGET: &str = "wait 200000 \n dan@east claim tea -> absent \n wait 10000";
+
+#[test]
+fn a_skipped_edit_that_takes_spares_a_later_add() {
+    for skipped in ["remove rice and add soap 1 plain", "change rice -1 and add soap 1 plain"] {
+        for pause in ["", FORGET] {
+            with_a_disk_that_returns(
+                [skipped, "bob@west add eggs 1 -> ok"],
+                &format!("dan@east add rice 2 -> ok \n {pause}"),
+                "eve@east read ordered -> eggs 1, jam 1, rice 2, soap 1, ann has rice",
+            );
+        }
+    }
+}
+
+#[test]
+fn a_skipped_edit_is_saved_though_the_disk_that_skipped_it_was_emptied() {
+    with_a_disk_that_returns(
+        ["add milk 5 and add soap 1 plain", "bob@west add eggs 1 plain -> ok"],
+        &format!("{BUY_AND_FORGET} \n crash west north \n wipe west north \n heal \n settle \n {FORGET}"),
+        "eve@east read ordered -> milk 5, salt 1, soap 1, dan has salt",
+    );
+}
+
+#[test]
+fn a_skipped_edit_is_decreased_by_one_that_a_checkout_has_passed() {
+    with_a_disk_that_returns(
+        ["add milk 5 and add soap 1 plain", "cy@west change milk -1 plain -> ok"],
+        &format!("dan@east checkout 0 -> won, jam 1, rice 1 \n {FORGET}"),
+        "eve@east read ordered -> milk 4, soap 1",
+    );
+}
+
 #[test]
 fn a_skipped_edit_goes_with_whatever_had_seen_it_and_with_nothing_else() {
     for (saved, meanwhile, milk) in [
