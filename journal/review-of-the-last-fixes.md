@@ -1,0 +1,42 @@
+# A second reader of the last fixes
+
+A model that had written none of them read four fixes and five changed checks, and wrote a test for each suspicion that it had time for.
+
+## The checks
+
+| Check | Verdict |
+|---|---|
+| `expect_unheard` in two more tests | As strict as the promise. Every answer must name the regions that are cut off. A share of exact answers is promised only without faults |
+| `operators-18`, `new_machines` | Stricter than before: both demand `session_lost`, and then that the session can go on without its token |
+| `a_leader_whose_lanes_crawl` with `brief` | It still demands a verdict from a new leader. To refuse a list that is in doubt is allowed |
+| The simulator's excuse for `session_lost` | **Too wide, and mended.** One replica that was down, or in an earlier epoch, excused the loss of a token of the latest. Now the token must differ from the latest epoch of the running replicas. 150 seeds with a total loss passed, with 26 such answers |
+
+That excuse still covers a token that has seen only a collection's turn, as [the manual](../docs/recovery.md#clients-after-a-loss) does.
+
+## A collected edit's resend
+
+[The fix](review-of-the-flow.md) holds while the first copy waits, whichever token the resend has. Three ways are left in which an acknowledged `remove`, `set` or decrease misses an add that it had seen. `known_issue_a_collected_` has them.
+
+| Way | The resend gets | Milk, where 2 is due |
+|---|---|---|
+| The edit has stopped waiting | `token_too_old` or `id_expired` | 5 |
+| A collection that stops the wait crosses the resend of a decrease. It drops the first copy, and the new one is spent as late | **An acknowledgement** | 5 |
+| The resent add is summed before the later edit is resent | `token_too_old`, or **an acknowledgement** if the edit has stopped waiting | 5 |
+
+A refusal tells only the session that resends. Everybody else reads the add in full, and the fault model does not state that. Nor does it have `token_too_old` for an item with few edits. So the README has a row again.
+No small fix was found. A collection cannot go by a copy that is not agreed, and a late copy of a decrease cannot tell whether its first was summed. These tests use no real node.
+
+`has_missed_for_good` refused nothing needlessly in 36 histories where the first copy of the add turned up.
+
+## Skipped shadows, and a removed item on an old disk
+
+No wrong answer was found. The new stories have a skipped `remove` or decrease beside a later add, a decrease that a checkout has passed, and the emptied disk of the shadows' maker.
+For the old disk they have a checkout, a full disk, a restart behind a cut, a refill, and reads before `accept-loss`.
+
+One guess was wrong: before the acceptance, the old disk does show the removed item to a read without a token, and not always as `unverified`. That read is only stale. The session that removed the item is not shown it.
+
+Read but not tested: an import names only the first run of shadows by its original (`import/side.rs`). A folder's shadow of a later run may thus pass for new in a cluster that had the original, and has collected it.
+
+## Times that the clocks have shown
+
+This was only read. A loss can now bar new ids for much longer than a minute. A last disk that was cut off before most clocks leapt knows as little as one that was down.
