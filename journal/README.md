@@ -155,7 +155,7 @@ These twelve, in this order, explain most of the design.
 | [removed-item-on-an-old-disk](removed-item-on-an-old-disk.md) | What tells a removed add on an old disk from a new one, when every record of progress is lost |
 | [epochs](epochs.md) | An accepted loss begins an epoch, and ids may be only a minute ahead |
 | [review-of-losses](review-of-losses.md) | Which rows on losses are bugs and which are limits, and two checks that were too wide |
-| [review-of-the-last-fixes](review-of-the-last-fixes.md) | A check that excused too much, and three ways in which a resend still misses its add |
+| [review-of-the-last-fixes](review-of-the-last-fixes.md) | A check that excused too much, three ways in which a resend still misses its add, and erased text that stays |
 | [looser-checks](looser-checks.md) | Checks that are looser than on 757f6c95 |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes of format 5 cost |
 | [invariants-of-a-session](invariants-of-a-session.md) | What a library's session must keep true |

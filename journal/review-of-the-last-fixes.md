@@ -1,6 +1,6 @@
 # A second reader of the last fixes
 
-A model that had written none of them read four fixes and five changed checks, and wrote a test for each suspicion that it had time for.
+A model that had written none of them read five fixes and five changed checks, and wrote a test for each suspicion that it had time for.
 
 ## The checks
 
@@ -34,8 +34,15 @@ No wrong answer was found. The new stories have a skipped `remove` or decrease b
 For the old disk they have a checkout, a full disk, a restart behind a cut, a refill, and reads before `accept-loss`.
 
 One guess was wrong: before the acceptance, the old disk does show the removed item to a read without a token, and not always as `unverified`. That read is only stale. The session that removed the item is not shown it.
+The story of the full disk must also wait 5 s after the heal, or its claim names that region as unheard.
 
 Read but not tested: an import names only the first run of shadows by its original (`import/side.rs`). A folder's shadow of a later run may thus pass for new in a cluster that had the original, and has collected it.
+
+## Awaited sets
+
+**[The fix](await-after.md#steps-that-lack-the-later-edit) lets erased text stay.** A late copy of an erased `put` is not masked while it is open, and it is open while an edit that its token saw is out of reach.
+Its item, field and text then outlast every collection. Format 5 masks it. `known_issue_a_late_copy_of_an_erased_put` shows both.
+To mask it brings back the vanishing item, and to blank its text leaves the names. It needs a mask that can still be voided, which was not built.
 
 ## Times that the clocks have shown
 

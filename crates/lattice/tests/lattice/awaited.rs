@@ -337,3 +337,20 @@ fn await_after_survives_the_way_to_another_node() {
         assert_eq!((passed_on.only_seen, passed_on.await_after), (only_seen, await_after));
     }
 }
+
+/// Its token has seen an edit that does not come. Format 6 holds the copy back from the masks, since that edit might void it.
+#[test]
+fn known_issue_a_late_copy_of_an_erased_put_keeps_its_text_while_it_waits() {
+    for new_list in FORMATS {
+        let [mut west, mut east, mut lost] = [1, 2, 3].map(new_list);
+        lost.plain(add(1));
+        let token = lost.read(Token::default()).unwrap();
+        let put = sealed(1, &[Edit::Put { item: Some("milk"), field: "note", text: "secret" }]);
+        [&mut west, &mut east].into_iter().for_each(|list| _ = list.submit(&put, &token).unwrap());
+        erase(&mut west);
+        west.merge(&east);
+        (0..4).for_each(|_| collect_on(&mut west, 0));
+        let has = |text: &[u8]| west.bytes().windows(text.len()).any(|it| it == text);
+        assert_eq!((has(b"secret"), has(b"milk")), (west.is_of_format_6, west.is_of_format_6));
+    }
+}
