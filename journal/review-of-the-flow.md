@@ -46,12 +46,20 @@ The first copy's row is still there, since it waits for that dot. Only a guard f
 | Refuse the resend | The session is told, but everybody still reads the add in full |
 | **Make the new copy, from format 6 on** | No new rule for merging. A copy that crosses a collection is already a duplicate where its first stands, and is spent by the id's mark elsewhere |
 
-Two cases are refused, and the add then shows in full. The first gets `id_expired`: an id that a node made leaves no mark, so a part whose first copy is bought or summed would dispute its item.
-The second gets `token_too_old`: the edit has stopped waiting, as it does once the shard has passed a hole in a log, and nothing tells how much it took.
-A resend whose needed copy does not fit into a full list used to be acknowledged too, and now gets `too_large`.
+That was not enough. Once the shard had passed the lost dot, as it does a hole in a log, a collection took the dot for retired and dropped the row, even one that named the add.
+The resend was then refused with the add in full, or acknowledged with no effect if it crossed that collection or the add was summed.
 
-After `id_expired` the three libraries keep the edit's first token, which needs the lost dot. After any other refusal they give up the rescue. Either way the session's call fails, and shows no list.
-`resends.rs` has the tests. No search covers the two refusals by name, and no test runs this through real nodes or a library.
+| Option | |
+|---|---|
+| Refuse the add's resend once its taker is collected | Not built. An add that is resent just before that collection is left in full all the same, and a full filter refuses the session's other edits too |
+| **Go on waiting for 31 days, after which no node takes the add** | Only a row with names or unnamed edits does. The list stores one day, and none while no old row waits. Each further awaited dot starts the time anew |
+
+A dot that was really retired cannot be told from a lost one, so a row that awaits one stays as long. The searches' last collections are now a month apart, and still must leave no garbage.
+An id that a node made leaves no mark, so a batch's part whose first copy is bought or summed would dispute its item. The new copy leaves that part out.
+
+The add still shows in full if its new copy is summed before the later edit is resent. That resend gets `token_too_old`, and the libraries give up the rescue.
+A resend whose needed copy does not fit into a full list gets `too_large`.
+`resends.rs` has the tests. None runs this through real nodes or a library.
 
 **The test of a thousand incarnations ran for minutes.** Its edits had ids of one millisecond, and a list with many retirements marks each id by its time and 16 bits.
 With ids of different times it takes 4 s, and 3 KB beside 3 bytes for each id.

@@ -15,7 +15,7 @@ That excuse still covers a token that has seen only a collection's turn, as [the
 
 ## A collected edit's resend
 
-[The fix](review-of-the-flow.md) holds while the first copy waits, whichever token the resend has. Three ways are left in which an acknowledged `remove`, `set` or decrease misses an add that it had seen. `known_issue_a_collected_` has them.
+[The fix](review-of-the-flow.md) holds while the first copy waits, whichever token the resend has. Three ways were left in which an acknowledged `remove`, `set` or decrease missed an add that it had seen. [A longer wait](review-of-the-flow.md) has since ended all but the refusal after a sum.
 
 | Way | The resend gets | Milk, where 2 is due |
 |---|---|---|
@@ -23,7 +23,7 @@ That excuse still covers a token that has seen only a collection's turn, as [the
 | A collection that stops the wait crosses the resend of a decrease. It drops the first copy, and the new one is spent as late | **An acknowledgement** | 5 |
 | The resent add is summed before the later edit is resent | `token_too_old`, or **an acknowledgement** if the edit has stopped waiting | 5 |
 
-A refusal tells only the session that resends. Everybody else reads the add in full, and the fault model does not state that. Nor does it have `token_too_old` for an item with few edits. So the README has a row again.
+A refusal tells only the session that resends. Everybody else reads the add in full, and the fault model does not state that. Nor does it have `token_too_old` for an item with few edits.
 No small fix was found. A collection cannot go by a copy that is not agreed, and a late copy of a decrease cannot tell whether its first was summed. These tests use no real node.
 
 `has_missed_for_good` refused nothing needlessly in 36 histories where the first copy of the add turned up.

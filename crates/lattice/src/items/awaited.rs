@@ -14,6 +14,7 @@ use super::count::{Context, Fate};
 use super::long::Long;
 use super::pile::Judged;
 use super::row::{Row, Rows, unpack};
+use super::settled::Left;
 use super::sum::is_made;
 use super::work::ROW_READ;
 use super::{Items, Part};
@@ -47,6 +48,28 @@ impl Order {
 
     pub fn has_lapsed(&self, cut: &Cut) -> bool {
         self.end_of_wait().is_some_and(|day| day < u64::from(cut.days.0))
+    }
+}
+
+/// Whether the dots that the row awaits may be those of its session's own edits, which the session can send again.
+/// The shard may have passed such a dot for being lost. Were the row dropped then, nothing could take the new copy.
+pub(super) fn may_await_a_resend(row: &Row) -> bool {
+    !row.binding.unnamed().is_empty() || row.binding.names().next().is_some()
+}
+
+impl Left {
+    /// Each further dot that is awaited starts the time anew.
+    pub fn expect_resends(&mut self, before: &Self, cut: &Cut) {
+        let running = before.last_day_of_resends.filter(|_| before.awaited.covers(&self.awaited));
+        self.last_day_of_resends = running.or(Some(u64::from(cut.days.1) + DAYS_AWAITED));
+    }
+
+    pub fn expects_resends(&self, cut: &Cut) -> bool {
+        self.last_day_of_resends.is_some() && !self.has_outwaited_resends(cut)
+    }
+
+    pub fn has_outwaited_resends(&self, cut: &Cut) -> bool {
+        self.last_day_of_resends.is_some_and(|day| day < u64::from(cut.days.0))
     }
 }
 

@@ -38,6 +38,8 @@ pub(super) struct Left {
     pub awaited: Seen,
     /// The first [last day](super::binding::Order::last_day) of the old rows that await an edit. They get a pass after it.
     pub last_day: Option<u64>,
+    /// From format 6 on: in days since 1970, until when some of those [may be resent](super::awaited::may_await_a_resend).
+    pub last_day_of_resends: Option<u64>,
     /// The retired origins that no row has any more.
     pub idle_origins: u32,
 }
@@ -61,6 +63,7 @@ impl Settled {
                 sealed_in: None,
                 awaited: Seen::NONE,
                 last_day: None,
+                last_day_of_resends: None,
                 idle_origins: 0,
             },
         };
@@ -110,6 +113,7 @@ impl Settled {
             before_absence.is_some(),
             *is_erasing_in_format_6,
             left.last_day.is_some(),
+            left.last_day_of_resends.is_some(),
         ];
         out.put_byte(1 + flags.iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(*flag)));
         before_absence.iter().for_each(|seen| origins.put_seen(out, seen));
@@ -120,15 +124,23 @@ impl Settled {
             out.put_number(number.map_or(0, |it| it.saturating_add(1)));
         }
         left.last_day.into_iter().for_each(|day| out.put_number(day));
+        left.last_day_of_resends.into_iter().for_each(|day| out.put_number(day));
         forgotten.write(out);
     }
 
     pub fn read(reader: &mut Reader, origins: Origins) -> Result<Option<Box<Self>>, Malformed> {
-        let [has_seal, is_erasing, has_ids, has_absence, is_erasing_in_format_6, has_last_day] =
-            match reader.byte()? {
-                0 => return Ok(None),
-                tag => [1, 2, 4, 8, 16, 32].map(|bit| (tag - 1) & bit != 0),
-            };
+        let [
+            has_seal,
+            is_erasing,
+            has_ids,
+            has_absence,
+            is_erasing_in_format_6,
+            has_last_day,
+            expects_resends,
+        ] = match reader.byte()? {
+            0 => return Ok(None),
+            tag => [1, 2, 4, 8, 16, 32, 64].map(|bit| (tag - 1) & bit != 0),
+        };
         let mut seen = || origins.read_seen(reader);
         let before_absence = has_absence.then(|| seen().map(Box::new)).transpose()?;
         let (bought, passed, awaited, turn) = (seen()?, seen()?, seen()?, reader.number()?);
@@ -140,6 +152,7 @@ impl Settled {
             young_id: reader.number()?.checked_sub(1),
             sealed_in: reader.number()?.checked_sub(1),
             last_day: has_last_day.then(|| reader.number()).transpose()?,
+            last_day_of_resends: expects_resends.then(|| reader.number()).transpose()?,
             awaited,
         };
         Ok(Some(Box::new(Self {

@@ -2,7 +2,7 @@
 //! That one knows the add only by its lost dot, since its token had no room for the name.
 
 use trellis_lattice::list::{Edit, Operation};
-use trellis_lattice::{Cut, EditRequest, Object, Rejected, Seen, Token, Writer};
+use trellis_lattice::{Cut, EditRequest, Garbage, Object, Rejected, Seen, Token, Writer};
 
 use crate::carried::{change, send};
 use crate::replica::{Entry, Replica, sealed};
@@ -32,6 +32,10 @@ struct Rescue {
 
 impl Rescue {
     fn new(edits: &[Edit], kept: Kept) -> Self {
+        Self::with_edits_between(38, edits, kept)
+    }
+
+    fn with_edits_between(count: u8, edits: &[Edit], kept: Kept) -> Self {
         let ([mut west, mut lost], mut token) = ([1, 2].map(Replica::list_of_format_6), Token::default());
         let (mut add, mut later) = (change(1, 5), sealed(99, edits));
         match kept {
@@ -43,7 +47,7 @@ impl Rescue {
         }
         send(&mut lost, &add, &mut token);
         add.answered = Some(token.clone().into());
-        for serial in 2..40 {
+        for serial in (2..).take(count.into()) {
             send(&mut lost, &sealed(serial, &[Edit::Add { item: "eggs", quantity: 1 }]), &mut token);
         }
         let token_of_later = token.clone();
@@ -56,7 +60,7 @@ impl Rescue {
         rescue
     }
 
-    /// No row waits for the `retired` dots afterwards.
+    /// The shard has passed the `retired` dots, as it does those in a hole of a log.
     fn collect(&mut self, unsummed: u32, retired: Seen) {
         self.west.take(&self.collection(unsummed, retired));
     }
@@ -110,7 +114,7 @@ fn an_add_counts_once_beside_a_new_copy_if_its_first_turns_up() {
     }
 }
 
-/// A watermark cannot say that the tea has counted, so there the resend is refused.
+/// A watermark cannot say that the tea has counted, so there the new copy leaves it out.
 #[test]
 fn the_bought_part_of_a_collected_batch_does_not_count_again() {
     for kept in [Kept::Whole, Kept::Mark, Kept::Watermark] {
@@ -118,21 +122,12 @@ fn the_bought_part_of_a_collected_batch_does_not_count_again() {
         let checkout = Operation::Checkout { shopper: "ann", round: 0 }.encode();
         rescue.west.take(&Entry { operation: Some(checkout), ..rescue.west.entry() });
         rescue.collect(256, Seen::NONE);
-        let due = match kept {
-            Kept::Watermark => (Err(Rejected::IdExpired(100)), (5, 0)),
-            _ => (Ok(true), (2, 0)),
-        };
-        assert_eq!((rescue.resend(), rescue.milk_and_tea()), due, "{kept:?}");
-    }
-}
-
-/// As when the add was in a hole of a log, which the shard has since passed.
-#[test]
-fn a_collected_edit_that_has_stopped_waiting_is_not_acknowledged_beside_its_resent_add() {
-    for (taker, _) in TAKERS {
-        let mut rescue = Rescue::new(&[taker], Kept::Whole);
-        rescue.collect(256, rescue.lost.have.clone());
-        assert_eq!(rescue.resend(), Err(Rejected::TokenTooOld), "{taker:?}");
+        let mut peer = rescue.west.clone();
+        assert_eq!((rescue.resend(), rescue.milk_and_tea()), (Ok(true), (2, 0)), "{kept:?}");
+        peer.merge(&rescue.west);
+        assert_eq!(peer.shown(), rescue.west.shown());
+        rescue.collect(256, Seen::NONE);
+        assert_eq!((rescue.resend(), rescue.milk_and_tea()), (Ok(false), (2, 0)), "{kept:?}");
     }
 }
 
@@ -160,45 +155,64 @@ fn a_collected_edit_takes_its_resent_add_under_that_adds_new_token() {
     }
 }
 
-/// The collection drops the first copy, and the new one is spent as late. Milk 2 is due.
 #[test]
-fn known_issue_a_collected_decrease_is_lost_if_it_stops_waiting_while_it_is_resent() {
-    for kept in [Kept::Whole, Kept::Mark] {
-        let mut rescue = Rescue::new(&[DECREASE], kept);
-        let under_way = rescue.collection(256, rescue.lost.have.clone());
-        assert_eq!(rescue.resend(), Ok(true));
-        rescue.west.take(&under_way);
-        assert_eq!(rescue.milk_and_tea(), (5, 0), "{kept:?}");
-    }
-}
-
-/// The resend is refused while the edit still waits. Afterwards it is acknowledged, since no row has the add's id.
-#[test]
-fn known_issue_a_collected_edit_misses_a_resent_add_that_is_summed_first() {
-    for (taker, milk) in TAKERS {
-        for (has_stopped_waiting, answer) in [(false, Err(Rejected::TokenTooOld)), (true, Ok(false))] {
-            let mut rescue = Rescue::new(&[taker], Kept::Whole);
-            if has_stopped_waiting {
-                rescue.collect(256, rescue.lost.have.clone());
-            }
-            rescue.west.submit(&rescue.add, &Token::default()).unwrap();
-            (50..54)
-                .for_each(|serial| _ = send(&mut rescue.west, &change(serial, 100), &mut Token::default()));
-            (0..4).for_each(|_| rescue.collect(0, Seen::NONE));
-            let resent = rescue.west.submit(&rescue.later, &rescue.token_of_later);
-            assert_eq!(resent.map(|it| it.1.is_some()), answer, "{taker:?}");
-            assert!(rescue.milk_and_tea().0 > 400 + milk, "{taker:?}");
+fn a_collected_edit_takes_its_resent_add_after_the_shard_has_passed_the_lost_one() {
+    for (edits_between, kept) in [(38, Kept::Whole), (38, Kept::Mark), (38, Kept::Watermark), (0, Kept::Mark)]
+    {
+        for (taker, milk) in TAKERS {
+            let mut rescue = Rescue::with_edits_between(edits_between, &[taker], kept);
+            rescue.collect(256, rescue.lost.have.clone());
+            // A first copy that names the add needs no other.
+            assert_eq!(rescue.resend(), Ok(edits_between > 0), "{taker:?}, {kept:?}");
+            assert_eq!(rescue.milk_and_tea(), (milk, 0), "{taker:?}, {kept:?}");
         }
     }
 }
 
-/// The first copy was acknowledged, and had seen the add.
 #[test]
-fn known_issue_a_collected_edit_whose_resend_is_refused_leaves_its_add_in_full() {
-    for (taker, milk) in TAKERS {
-        let mut rescue = Rescue::new(&[taker], Kept::Mark);
-        rescue.collect(256, rescue.lost.have.clone());
-        assert!(rescue.resend().is_err(), "{taker:?}");
-        assert!(rescue.milk_and_tea().0 > milk, "{taker:?}");
+fn a_collected_edit_takes_its_resent_add_though_a_collection_passes_the_lost_one_meanwhile() {
+    for kept in [Kept::Whole, Kept::Mark, Kept::Watermark] {
+        for (taker, milk) in TAKERS {
+            let mut rescue = Rescue::new(&[taker], kept);
+            let under_way = rescue.collection(256, rescue.lost.have.clone());
+            assert_eq!(rescue.resend(), Ok(true));
+            rescue.west.take(&under_way);
+            for _ in 0..3 {
+                assert_eq!(rescue.milk_and_tea(), (milk, 0), "{taker:?}, {kept:?}");
+                rescue.collect(256, rescue.lost.have.clone());
+            }
+        }
     }
+}
+
+/// A sum cannot give the add back.
+#[test]
+fn a_collected_edit_is_not_acknowledged_if_its_resent_add_is_summed_first() {
+    for (taker, _) in TAKERS {
+        for is_passed in [false, true] {
+            let mut rescue = Rescue::new(&[taker], Kept::Whole);
+            let passed = if is_passed { rescue.lost.have.clone() } else { Seen::NONE };
+            rescue.collect(256, passed.clone());
+            rescue.west.submit(&rescue.add, &Token::default()).unwrap();
+            (50..54)
+                .for_each(|serial| _ = send(&mut rescue.west, &change(serial, 100), &mut Token::default()));
+            (0..4).for_each(|_| rescue.collect(0, passed.clone()));
+            let resent = rescue.west.submit(&rescue.later, &rescue.token_of_later);
+            assert_eq!(resent.map(|it| it.1.is_some()), Err(Rejected::TokenTooOld), "{taker:?}");
+        }
+    }
+}
+
+#[test]
+fn the_wait_for_a_resend_asks_for_no_collection_and_ends_once_no_node_would_take_one() {
+    let mut rescue = Rescue::new(&[REMOVE], Kept::Whole);
+    let cut_on = |day, rescue: &Rescue| {
+        let stable = Cut { days: (day, day), ..rescue.collection(256, Seen::NONE).cut.unwrap() };
+        rescue.west.object.cut(&stable, |_| true)
+    };
+    assert_eq!(cut_on(31, &rescue), None);
+    let cut = cut_on(32, &rescue);
+    rescue.west.take(&Entry { cut, ..rescue.west.entry() });
+    assert_eq!(rescue.west.object.garbage(), Garbage::None);
+    assert_eq!(rescue.resend(), Err(Rejected::IdExpired(100)));
 }
