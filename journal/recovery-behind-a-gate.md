@@ -33,7 +33,7 @@ About fifteen names went with the rounds of progress to `shard/rounds.rs` and `r
 
 What the gate adds is one rule that can be asserted. While `is_clear()` holds, a need that passes `passes_when_clear` gets `Go`, and an edit has no
 blind spots. Debug builds check that at every question, and check the shard's cached flag at every tick and every use.
-`call-a-damaged-shard-clear` is the planted mistake for it.
+`call-a-damaged-shard-clear` is the planted mistake for it. Seed 195 is the first of 400 to catch it, and so do 4 of 60 `--with holes`.
 
 ## What was weighed, and wrong guesses
 
@@ -49,3 +49,5 @@ blind spots. Debug builds check that at every question, and check the shard's ca
 Recovery's state is still a handful of public fields of `Replica`, and a few in `Checkpoints` and `Sources`. `catch_up/`, `gc/`, `raft/`, `membership/` and the shard's
 status still reach into it, and so do `can_show`, `covers_session`, `shorten` and `has_majority`, which the usual path calls.
 A checkpoint takes one value from recovery, but that is a `State` with the other fields blank, since the stored order interleaves them.
+
+Seed 5149 with the four features above does not settle: one replica keeps catching up. It did so before the moves too, and has not been traced.
