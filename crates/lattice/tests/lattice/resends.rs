@@ -216,3 +216,19 @@ fn the_wait_for_a_resend_asks_for_no_collection_and_ends_once_no_node_would_take
     assert_eq!(rescue.west.object.garbage(), Garbage::None);
     assert_eq!(rescue.resend(), Err(Rejected::IdExpired(100)));
 }
+
+#[test]
+fn a_decrease_that_was_removed_and_collected_is_acknowledged_beside_the_add_that_it_named() {
+    let (mut west, mut token) = (Replica::list_of_format_6(1), Token::default());
+    let add = change(1, 5);
+    send(&mut west, &add, &mut Token::default());
+    let decrease = EditRequest { after: Vec::from_iter(add.id), writer: Some(Writer(1)), ..change(2, -3) };
+    send(&mut west, &decrease, &mut token);
+    let resent = EditRequest { answered: Some(token.clone().into()), ..decrease };
+    send(&mut west, &sealed(3, &[REMOVE]), &mut token);
+    let (seen, turn) = (west.have.clone(), west.turn);
+    let cut = Cut { seen, turn, ids_before: 200, unsummed: Some(256), ..Cut::default() };
+    west.take(&Entry { cut: Some(cut), ..west.entry() });
+    assert_eq!(west.shown().quantity("milk"), 5, "the remove has not seen the add");
+    assert_eq!(west.submit(&resent, &Token::default()).map(|it| it.1.is_some()), Ok(false));
+}
