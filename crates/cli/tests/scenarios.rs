@@ -150,6 +150,11 @@ fn the_peak_is_answered_rightly_while_a_node_and_a_region_fail() {
 }
 
 #[test]
+fn the_peak_is_answered_rightly_while_two_nodes_keep_pausing() {
+    run("pausing-nodes", 20, &[]);
+}
+
+#[test]
 fn the_peak_is_answered_rightly_over_bad_links() {
     let report = run("bad-network", 40, &["lists.count = 40_000_000"]);
     assert_eq!(report["stretches"][9]["fault"], "links west east 30% loss");

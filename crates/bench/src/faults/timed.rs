@@ -47,6 +47,8 @@ pub enum Fault {
     Freeze(Vec<String>),
     /// Runs for a third of the time, in bursts of 4 ms, until the next fault.
     Slow(Vec<String>),
+    /// Until the next fault.
+    Pauses(Pauses),
     /// Without a name, all that are paused.
     Resume(Vec<String>),
     /// These on one side and the rest on the other, on top of earlier cuts.
@@ -68,6 +70,33 @@ pub enum Fault {
     Links(BadLinks),
 }
 
+/// Each of the nodes is paused in a rhythm of its own, so their pauses meet in every way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pauses {
+    nodes: Vec<String>,
+    for_ms: u64,
+    /// One for each of the `nodes`.
+    every_ms: Vec<u64>,
+}
+
+impl Pauses {
+    fn impose(&self, saboteur: &Saboteur, until: Instant) -> Result<()> {
+        ensure!(
+            self.every_ms.len() == self.nodes.len() && self.every_ms.iter().all(|every| *every > self.for_ms),
+            "`pauses` needs an `every_ms` for each node, above `for_ms`"
+        );
+        std::thread::scope(|scope| {
+            let start = |(node, every): (_, &u64)| {
+                let beats = [self.for_ms, every - self.for_ms].map(Duration::from_millis);
+                scope.spawn(move || stutter(saboteur, std::slice::from_ref(node), beats, until))
+            };
+            let threads: Vec<_> = self.nodes.iter().zip(&self.every_ms).map(start).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+        })
+    }
+}
+
 impl Fault {
     pub fn kind(&self) -> &'static str {
         match self {
@@ -78,6 +107,7 @@ impl Fault {
             Self::Stutter(_) => "stutter",
             Self::Freeze(_) => "freeze",
             Self::Slow(_) => "slow",
+            Self::Pauses(_) => "pauses",
             Self::Resume(_) => "resume",
             Self::Cut(_) => "cut",
             Self::CutOneWay(_) => "cut_one_way",
@@ -105,6 +135,7 @@ impl Fault {
         | Stutter(names)
         | Freeze(names)
         | Slow(names)
+        | Pauses(self::Pauses { nodes: names, .. })
         | Resume(names)
         | Cut(names)
         | CutOneWay(names)
@@ -127,6 +158,7 @@ impl Fault {
         | Stutter(names)
         | Freeze(names)
         | Slow(names)
+        | Pauses(self::Pauses { nodes: names, .. })
         | Resume(names)
         | Cut(names)
         | CutOneWay(names)
@@ -160,6 +192,7 @@ impl Fault {
             Self::Stutter(_) => stutter(saboteur, names, STUTTER, until),
             Self::Freeze(_) => stutter(saboteur, names, FREEZE, until),
             Self::Slow(_) => stutter(saboteur, names, SLOW, until),
+            Self::Pauses(pauses) => pauses.impose(saboteur, until),
             Self::Resume(_) => saboteur.each(names, LocalCluster::resume),
             Self::Cut(_) => saboteur.isolate(names),
             Self::CutOneWay(_) => {

@@ -19,9 +19,14 @@
 //!
 //! When a link suddenly narrows, a window that was never cut holds seconds of it, and rounds become as slow. So while packets
 //! come and acknowledgements are long overdue, the link counts as *swamped*, and no round is waited for.
+//!
+//! A node that pauses makes them as late, and must count as neither a queue nor a swamp. See [`pauses`].
+
+mod pauses;
 
 use std::time::{Duration, Instant};
 
+use self::pauses::{Pauses, Usual, Verdict};
 use super::feedback::Fate;
 
 const PACKET: f64 = 1200.;
@@ -74,6 +79,10 @@ struct Round {
     acked: f64,
     lost: f64,
     max_in_flight: f64,
+    /// Either end has paused, so its delays say nothing of the link.
+    has_pause: bool,
+    /// This end did not run while packets waited for their turn to leave.
+    has_overslept: bool,
 }
 
 impl Round {
@@ -87,8 +96,20 @@ impl Round {
             acked: 0.,
             lost: 0.,
             max_in_flight: 0.,
+            has_pause: false,
+            has_overslept: false,
         }
     }
+
+    /// Its delay and the most that was in flight, if all its packets met the same long `queue`.
+    fn plateau(&self, queue: f64) -> Option<(f64, f64)> {
+        let is_even = self.delays / self.acked < self.min_delay + 2. * level_within(queue);
+        (is_even && queue > MAX_QUEUE / 2.).then_some((self.min_delay, self.max_in_flight))
+    }
+}
+
+fn level_within(queue: f64) -> f64 {
+    (queue / 10.).min(LEVEL_WITHIN)
 }
 
 /// A run of rounds that all show a queue.
@@ -106,10 +127,8 @@ struct Episode {
 impl Episode {
     /// Whether a long delay has stayed as it was while much less came to be in flight. A queue of its own would have shrunk.
     fn has_outlasted_cuts(&mut self, round: &Round, queue: f64) -> bool {
-        let within = (queue / 10.).min(LEVEL_WITHIN);
-        let is_even = queue > MAX_QUEUE / 2. && round.delays / round.acked < round.min_delay + 2. * within;
-        let kept = self.plateau.filter(|(delay, _)| (round.min_delay - delay).abs() < within);
-        self.plateau = is_even.then(|| kept.unwrap_or((round.min_delay, round.max_in_flight)));
+        let kept = self.plateau.filter(|(delay, _)| (round.min_delay - delay).abs() < level_within(queue));
+        self.plateau = round.plateau(queue).map(|new| kept.unwrap_or(new));
         self.plateau.is_some_and(|(_, in_flight)| round.max_in_flight < 0.7 * in_flight)
     }
 }
@@ -138,6 +157,7 @@ pub(super) struct Congestion {
     /// For how long an acknowledgement was overdue when a packet last came.
     overdue: f64,
     swamp: Option<Swamp>,
+    pauses: Pauses,
     /// All acknowledged packets that were sent since then took about so long.
     level: (Instant, f64),
     /// A delay that is not overdue, and by when the base will have followed it.
@@ -180,6 +200,7 @@ impl Congestion {
             last_slight: now,
             overdue: 0.,
             swamp: None,
+            pauses: Pauses::new(now),
             level: (now, 0.),
             longer_route: None,
             path_since: now,
@@ -228,6 +249,7 @@ impl Congestion {
     /// How many bytes of streams may leave now.
     pub fn room(&mut self, now: Instant) -> usize {
         let (rate, since) = (self.pacing_rate(), std::mem::replace(&mut self.paced_at, now));
+        self.round.has_overslept |= self.credit < PACKET && (now - since).as_secs_f64() > TARGET_QUEUE;
         // Edits come in a clump every 10 ms, which is spread out only if it would queue.
         let burst =
             if self.is_full() { (rate * 0.004).max(2. * PACKET) } else { (rate * 0.01).max(24. * PACKET) };
@@ -266,6 +288,9 @@ impl Congestion {
 
     /// Packets have come, and all their acknowledgements have been noted.
     pub fn note_arrival(&mut self, now: Instant) {
+        if matches!(self.look_for_pause(now), Verdict::Undecided | Verdict::Pauses) {
+            return;
+        }
         let awaited = (now - self.newest_acked.max(self.last_slight)).as_secs_f64();
         let (level_from, level_delay) = self.level;
         let is_level =
@@ -282,7 +307,8 @@ impl Congestion {
         if is_swamped {
             let swamp =
                 self.swamp.get_or_insert(Swamp { began: now, in_flight: self.in_flight, cut_to: None });
-            swamp.cut_to = (self.overdue > 2. * MAX_QUEUE).then_some(limit).or(swamp.cut_to);
+            let is_deep = self.overdue - self.pauses.fresh_silence(now) > 2. * MAX_QUEUE;
+            swamp.cut_to = is_deep.then_some(limit).or(swamp.cut_to);
         }
         let ended = self.swamp.take_if(|swamp| !is_swamped || self.newest_acked > swamp.began);
         if let Some(window) = ended.and_then(|swamp| swamp.cut_to) {
@@ -299,11 +325,14 @@ impl Congestion {
         self.in_flight += bytes as f64;
         self.credit = (self.credit - bytes as f64).max(-self.window / 4.);
         self.round.max_in_flight = self.round.max_in_flight.max(self.in_flight);
+        self.pauses.note_sent(now);
     }
 
     pub fn note(&mut self, now: Instant, fate: Fate) {
         match fate {
             Fate::Acked { sent, bytes } => {
+                self.pauses.note_arrival(now, self.usual());
+                self.pauses.note_acked(sent);
                 self.round.min_delay = self.round.min_delay.min((now - sent).as_secs_f64());
                 self.newest_acked = self.newest_acked.max(sent);
                 let delay = (now - self.newest_acked).as_secs_f64();
@@ -321,8 +350,8 @@ impl Congestion {
                 self.in_flight = bytes as f64;
                 // A lone packet's acknowledgement is put off, so a few small ones say nothing about the link.
                 let is_telling = self.round.acked >= MIN_WINDOW / 2.;
-                if is_telling && (now - self.round.began).as_secs_f64() > self.round.min_delay.max(MIN_ROUND)
-                {
+                let is_over = (now - self.round.began).as_secs_f64() > self.round.min_delay.max(MIN_ROUND);
+                if is_telling && is_over && self.look_for_pause(now) != Verdict::Undecided {
                     self.end_round(now);
                 }
             }
@@ -331,6 +360,27 @@ impl Congestion {
                 self.in_flight = (self.in_flight - bytes as f64).max(0.);
             }
         }
+    }
+
+    fn look_for_pause(&mut self, now: Instant) -> Verdict {
+        let usual = self.usual();
+        self.pauses.note_arrival(now, usual);
+        let verdict = self.pauses.verdict(now, usual);
+        if let Verdict::Pause(oldest_awaited) = verdict {
+            (self.round.has_pause, self.last_slight) = (true, self.last_slight.max(oldest_awaited));
+        }
+        if verdict == Verdict::Undecided && self.is_swamped() { Verdict::NoPause } else { verdict }
+    }
+
+    fn usual(&self) -> Usual {
+        let [round_trip, gap] =
+            [self.usual_round_trip(), TARGET_QUEUE + self.time_to_enter()].map(Duration::from_secs_f64);
+        Usual { round_trip, has_queue: self.has_queue || self.is_swamped(), gap }
+    }
+
+    /// What the packets of one acknowledgement take to enter the link.
+    fn time_to_enter(&self) -> f64 {
+        (2. * PACKET / self.delivery_rate()).min(MAX_EXCUSED)
     }
 
     fn limit(&self) -> f64 {
@@ -369,7 +419,7 @@ impl Congestion {
 
     fn tolerated_queue(&self, round: &Round) -> f64 {
         let queue = (TARGET_QUEUE + 2. * self.jitter()).max(5. * self.noise_in(round));
-        queue + (2. * PACKET / self.delivery_rate()).min(MAX_EXCUSED)
+        queue + self.time_to_enter()
     }
 
     fn noise_in(&self, round: &Round) -> f64 {
@@ -385,7 +435,7 @@ impl Congestion {
     fn end_round(&mut self, now: Instant) {
         let next = Round { max_in_flight: self.in_flight, ..Round::new(now) };
         let round = std::mem::replace(&mut self.round, next);
-        if now - self.period_began > BASE_KEPT_FOR {
+        if now - self.period_began > BASE_KEPT_FOR && !round.has_pause {
             (self.bases, self.period_began) = ([f64::MAX, self.bases[0]], now);
             (self.bases_back, self.jitters) = ([f64::MAX, self.bases_back[0]], [0., self.jitters[0]]);
         }
@@ -404,8 +454,9 @@ impl Congestion {
         self.noise = noise.max((3. * self.noise + noise) / 4.);
         // Lost packets keep their room in the window for a while, and in that pause a short queue runs empty.
         let has_overflowed = self.is_full() && round.lost > 0. && round.max_in_flight > 0.75 * self.window;
-        let queue =
-            if has_overflowed { mean_delay } else { round.min_delay } - self.base() - self.queue_back(&round);
+        let delay = if has_overflowed { mean_delay } else { round.min_delay };
+        let elsewhere = self.queue_back(&round) + self.pauses.excuse();
+        let queue = if round.has_pause { 0. } else { delay - self.base() - elsewhere };
         // With so little in flight, no cut could shorten a queue.
         let is_slight = round.max_in_flight < MIN_WINDOW / 2.;
         let had_heavy_loss = self.has_heavy_loss;
@@ -429,7 +480,9 @@ impl Congestion {
         (self.episode, self.quiet_rounds) = (None, self.quiet_rounds.saturating_add(1));
         let rounds = f64::from(self.quiet_rounds);
         let gain = (1. + 0.003 * rounds + 0.05 * (rounds - 20.).max(0.)).min(2.);
-        self.window = self.window.max((self.window * gain).min(3. * round.max_in_flight));
+        // A node that seldom runs needs a pace at which little of the window is ever in flight.
+        let in_use = if round.has_overslept { self.window } else { round.max_in_flight };
+        self.window = self.window.max((self.window * gain).min(3. * in_use));
     }
 
     fn cut(&mut self, now: Instant, round: &Round) {
@@ -449,7 +502,7 @@ impl Congestion {
                 in_flight_before: round.max_in_flight,
                 quiet_rounds_before: self.quiet_rounds,
                 cuts: 0,
-                plateau: None,
+                plateau: round.plateau(queue),
             });
             // If the window is far from used up, one slow round is likelier a busy machine than a full link.
             if round.max_in_flight > 0.75 * self.window {

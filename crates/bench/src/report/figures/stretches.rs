@@ -81,7 +81,8 @@ pub(super) fn figures(run: &Run) -> Found {
     }
     let down = || {
         all.iter().filter(|(fault, _)| {
-            !fault.is_repair() && !matches!(fault, Fault::Stutter(_) | Fault::Freeze(_) | Fault::Slow(_))
+            !fault.is_repair()
+                && !matches!(fault, Fault::Stutter(_) | Fault::Freeze(_) | Fault::Slow(_) | Fault::Pauses(_))
         })
     };
     let mut figures = vec![

@@ -8,6 +8,8 @@ use foldhash::quality::FixedState;
 use super::*;
 
 const BYTES: usize = PACKET as usize;
+/// The packets that a peer reads in a millisecond, once it runs again.
+const READS: f64 = 100.;
 
 /// Rates are in packets a millisecond, and times in milliseconds.
 #[derive(Clone, Copy)]
@@ -23,6 +25,22 @@ struct Link {
     stall: u64,
     /// The peer's own traffic fills a queue on the way back, to this length every three seconds.
     queue_back: f64,
+    own_pauses: Rhythm,
+    peers_pauses: Rhythm,
+    /// How many packets wait in the socket of a paused peer. Further ones are lost.
+    socket: u64,
+}
+
+/// A machine is paused for the first so many milliseconds of every so many.
+#[derive(Clone, Copy, Debug)]
+struct Rhythm(u64, u64);
+
+const NEVER: Rhythm = Rhythm(0, 1);
+
+impl Rhythm {
+    fn next_run(self, at: f64) -> f64 {
+        at.max(at - at % self.1 as f64 + self.0 as f64)
+    }
 }
 
 const WIDE: Link = Link {
@@ -34,6 +52,9 @@ const WIDE: Link = Link {
     jitter: 0.,
     stall: 0,
     queue_back: 0.,
+    own_pauses: NEVER,
+    peers_pauses: NEVER,
+    socket: u64::MAX,
 };
 
 struct Model {
@@ -44,6 +65,8 @@ struct Model {
     sent: u64,
     link_free_at: f64,
     stalled_until: u64,
+    /// How many packets have come since the peer last ran, and when it will have read them.
+    unread: (u64, f64),
     /// When the other end last acknowledged.
     acked_at: f64,
     /// When each packet's fate is known, when it was sent, whether it arrived, and what its acknowledgement queued.
@@ -57,6 +80,8 @@ struct Seen {
     max_queue: f64,
     /// The longest that demand waited for room.
     max_wait: f64,
+    /// The link has counted as full, or as having a deep queue.
+    was_full: bool,
 }
 
 impl Model {
@@ -72,6 +97,7 @@ impl Model {
             sent: 0,
             link_free_at: 0.,
             stalled_until: 0,
+            unread: (0, 0.),
             acked_at: 0.,
             in_flight: VecDeque::new(),
         };
@@ -85,7 +111,7 @@ impl Model {
             self.now += 1;
             let (now, instant) = (self.now as f64, self.start + Duration::from_millis(self.now));
             self.waiting += link.demand;
-            if self.now < self.stalled_until {
+            if self.now < self.stalled_until || link.own_pauses.next_run(now) > now {
                 continue;
             }
             let stall = |end: u8| FixedState::default().hash_one((now as u64, end)) % (link.stall + 1);
@@ -102,6 +128,7 @@ impl Model {
                 self.congestion.note(instant, fate);
                 self.congestion.note(instant, Fate::InFlight(self.in_flight.len() * BYTES));
                 self.congestion.note_arrival(instant);
+                seen.was_full |= self.congestion.is_full() || !self.congestion.deep_queue().is_zero();
                 seen.rate += f64::from(arrived) / steps as f64;
             }
             while self.waiting >= 1. && self.congestion.room(instant) > 0 {
@@ -109,11 +136,15 @@ impl Model {
                 (self.waiting, self.sent) = (self.waiting - 1., self.sent + 1);
                 let fits = self.link_free_at - now < link.max_queue;
                 self.link_free_at = self.link_free_at.max(now) + f64::from(fits) / link.capacity;
-                let arrives = fits && !self.sent.is_multiple_of(link.loses_one_in);
+                let reaches_peer = self.link_free_at + link.round_trip / 2.;
+                let unread_for = self.wait_in_socket(link, reaches_peer);
+                let arrives =
+                    fits && !self.sent.is_multiple_of(link.loses_one_in) && self.unread.0 <= link.socket;
                 let jitter = |way: u8| {
                     link.jitter * (FixedState::default().hash_one((self.sent, way)) % 1000) as f64 / 1000.
                 };
-                self.acked_at = self.acked_at.max(self.link_free_at + (stall(1) + stall(2)) as f64);
+                self.acked_at =
+                    self.acked_at.max(self.link_free_at + unread_for + (stall(1) + stall(2)) as f64);
                 let back = link.queue_back * (now / 3000.).fract();
                 let due = self.acked_at + link.round_trip + back + jitter(0) + jitter(1);
                 let at = self.in_flight.partition_point(|(other, ..)| *other <= due);
@@ -124,6 +155,15 @@ impl Model {
             seen.max_wait = seen.max_wait.max(self.waiting / link.demand);
         }
         seen
+    }
+
+    /// For how long a packet that reaches the peer `at` this time waits to be read.
+    fn wait_in_socket(&mut self, link: Link, at: f64) -> f64 {
+        let (count, read_by) = self.unread;
+        let read = link.peers_pauses.next_run(at.max(read_by));
+        let count = if read > at { count + 1 } else { 0 };
+        self.unread = (count, read + if (1..=link.socket).contains(&count) { 1. / READS } else { 0. });
+        read - at
     }
 }
 
@@ -299,6 +339,80 @@ fn a_sudden_cap_between_busy_machines_never_passes_for_a_route_that_takes_all_th
         }
     }
     assert!(deep.is_empty(), "{deep:?}");
+}
+
+/// Short and long, rare and frequent, and down to a tenth of the time for running.
+fn rhythms() -> impl Iterator<Item = Rhythm> {
+    let with_runs =
+        |pause| [pause / 9, pause / 2, 2 * pause, 850, 5000].map(|run| Rhythm(pause, pause + run));
+    [9, 15, 20, 27, 35, 50, 100, 200, 300, 450, 1000, 3000].into_iter().flat_map(with_runs)
+}
+
+/// Of this end, of the peer, and of both out of step.
+fn pausing(link: Link, one: Rhythm) -> [Link; 3] {
+    [(one, NEVER), (NEVER, one), (one, Rhythm(one.0, one.1 * 19 / 13))]
+        .map(|(own_pauses, peers_pauses)| Link { own_pauses, peers_pauses, ..link })
+}
+
+fn assert_none(failures: &[(Link, Seen)]) {
+    let describe = |(link, seen): &(Link, Seen)| {
+        let Link { demand, round_trip, own_pauses, peers_pauses, .. } = link;
+        format!("{demand} {round_trip} {own_pauses:?} {peers_pauses:?} {seen:.2?}")
+    };
+    let failures: Vec<_> = failures.iter().map(describe).collect();
+    assert!(failures.is_empty(), "{} fail: {failures:#?}", failures.len());
+}
+
+#[test]
+fn pauses_of_any_length_and_rhythm_hold_nothing_back_for_much_longer_than_they_last() {
+    let mut late = Vec::new();
+    for (demand, round_trip) in [(0.1, 60.), (0.5, 1.), (0.5, 150.), (2., 60.), (2., 150.)] {
+        let calm = Link { demand, round_trip, ..WIDE };
+        for link in rhythms().flat_map(|rhythm| pausing(calm, rhythm)) {
+            let mut model = Model::on(calm);
+            model.run(link, 20);
+            let (seen, paused) = (model.run(link, 20), (link.own_pauses.0 + link.peers_pauses.0) as f64);
+            late.extend((seen.max_wait > 2. * (paused + round_trip) + 20.).then_some((link, seen)));
+        }
+    }
+    assert_none(&late);
+}
+
+#[test]
+fn a_link_never_counts_as_full_for_a_long_pause_even_if_the_peers_socket_overflows() {
+    let mut full = Vec::new();
+    for (demand, round_trip, socket) in
+        [(0.1, 60., u64::MAX), (0.5, 1., 150), (2., 60., 150), (2., 150., u64::MAX)]
+    {
+        let calm = Link { demand, round_trip, socket, ..WIDE };
+        let rhythms = [Rhythm(200, 400), Rhythm(300, 10_000), Rhythm(450, 1300), Rhythm(2000, 3000)];
+        for link in rhythms.into_iter().flat_map(|rhythm| pausing(calm, rhythm)) {
+            let seen = Model::on(calm).run(link, 40);
+            full.extend(seen.was_full.then_some((link, seen)));
+        }
+    }
+    assert_none(&full);
+}
+
+#[test]
+fn nodes_that_pause_still_yield_to_a_cap_and_use_the_link_again_once_it_lifts() {
+    let mut wrong = Vec::new();
+    for round_trip in [60., 150.] {
+        let calm = Link { demand: 0.16, round_trip, max_queue: 60_000., ..WIDE };
+        let rhythms = [Rhythm(50, 100), Rhythm(200, 400), Rhythm(450, 1300), Rhythm(1000, 3000)];
+        for wide in rhythms.into_iter().flat_map(|rhythm| pausing(calm, rhythm)) {
+            let (mut model, capped) = (Model::on(wide), Link { capacity: 0.04, ..wide });
+            model.run(capped, 15);
+            let seen = model.run(capped, 30);
+            let paused = (wide.own_pauses.0 + wide.peers_pauses.0) as f64;
+            // A queue as long as two pauses can pass for them, and the least window makes one of 90 ms.
+            wrong.extend((seen.mean_queue > 2. * paused + 100. || !seen.was_full).then_some((capped, seen)));
+            model.run(wide, 30);
+            let seen = model.run(wide, 10);
+            wrong.extend((seen.max_wait > 2. * (paused + round_trip)).then_some((wide, seen)));
+        }
+    }
+    assert_none(&wrong);
 }
 
 /// Only a cut of the window tells it from a queue. See journal/bug-longer-route-closed-the-window.md.
