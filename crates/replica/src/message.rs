@@ -96,6 +96,9 @@ pub enum Message<'a> {
     /// Since format 5. From a seat's tenant to an [earlier one](crate::recovery::earlier_tenants), and back. Each with the asker's `since`.
     AskEarlierLog(u64, Forerunner, Vec<Life>),
     EarlierLog(u64, Forerunner, WithHindsight<Option<Box<EarlierLog>>>),
+
+    /// Since format 6. The sender's latest edit, to a peer that has long lacked earlier ones.
+    Overdue(Dot),
 }
 
 impl Message<'_> {

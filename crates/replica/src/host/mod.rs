@@ -505,7 +505,8 @@ impl<O: Object> Host<O> {
             Some(Needs { shard: self.shard(*id)?, key: message.key(), input: Input::of_message(message) })
         }));
         for (from, id, message) in messages.drain(..) {
-            let spares_raft = message.key().is_some() || matches!(message, Message::Progress(..));
+            let spares_raft =
+                message.key().is_some() || matches!(message, Message::Progress(..) | Message::Overdue(_));
             let stirred = if spares_raft { Stirred::Objects } else { Stirred::Wholly };
             match message {
                 Message::Change(change) => {

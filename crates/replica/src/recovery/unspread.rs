@@ -177,7 +177,6 @@ impl Replica {
             && self.is_settled()
             && !self.damage.exists()
             && !self.is_catching_up()
-            && self.edits_behind(cx) == 0
             && self.tenancy.others().iter().all(has_ended);
         if is_sure
             && std::mem::take(&mut self.unspread.unfilled).iter().any(|dot| self.losses.lacks_nameless(dot))

@@ -10,6 +10,7 @@ pub mod doubt;
 pub mod early;
 pub mod edit;
 mod lag;
+mod overdue;
 pub mod progress;
 pub mod read;
 pub mod resend;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Seen};
 use trellis_mesh::NodeId;
 
+use super::overdue::Overdue;
 use crate::host::context::Context;
 use crate::membership::lives::Digest;
 use crate::replica::Replica;
@@ -111,6 +112,7 @@ pub struct Sources {
     /// Some peer has said that its log was damaged. Every read asks, and need not look at the peers until then.
     pub has_heard_of_damage: bool,
     pub loss_record: PeersLosses,
+    pub overdue: Overdue,
     pub next_round: Duration,
 }
 
@@ -152,17 +154,5 @@ impl Replica {
         source.drained.take_if(|_| !progress.damaged);
         source.ahead = source.ahead.take().filter(|(had, _)| progress.have.covers(had)).or(ahead);
         (source.progress, source.heard, source.made) = (progress, heard, made);
-    }
-
-    /// How many edits the furthest peer in reach has that are lacking here.
-    pub fn edits_behind(&self, cx: &Context) -> u64 {
-        if !self.is_catching_up() {
-            return 0;
-        }
-        let (have, mut theirs) = (self.streams.have(), Seen::default());
-        for source in self.sources.known.iter().filter(|source| cx.reaches(source.node)) {
-            theirs.join(&source.progress.have);
-        }
-        theirs.iter().map(|dot| dot.number.saturating_sub(have.get(dot.origin))).fold(0, u64::saturating_add)
     }
 }

@@ -86,6 +86,7 @@ impl Replica {
                 self.send(cx, node, Lane::Live, &Message::Progress(progress, baseline));
             }
         }
+        self.tell_of_overdue_edits(cx);
         self.streams.forget_old(cx.now(), self.catch_up.pull().is_some() || self.catch_up.has_had_a_round());
         self.stored_ahead.forget_old(cx.now());
         if self.checkpoints.replaying == 0 {

@@ -21,7 +21,7 @@
 //! | `await MESSAGES` | lets time pass until one of each name, on each link named, is held or has newly come |
 //! | `forge OLD as NEW in MESSAGES` | in those held, replaces a word with another as long: their sender lies |
 //! | `expect no MESSAGES` | none is held |
-//! | `await NODE leads\|rejoined\|settled\|stalled\|behind\|damaged\|lost\|vouchable [of SHARD]`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
+//! | `await NODE leads\|rejoined\|settled\|stalled\|behind\|lacking\|damaged\|lost\|vouchable [of SHARD]`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
 //! | `campaign NODE`, `elect NODE` | it stands for election now, whoever leads; and time passes until it has won |
 //!
 //! Of two rules for one message the later counts. `heal` passes everything.
@@ -149,6 +149,7 @@ impl Teller {
             "rejoined" => |status| status.rejoined,
             "damaged" => |status| status.damage.holes > 0,
             "lost" => |status| status.damage.is_lost,
+            "lacking" => |status| status.edits_behind > 0,
             "settled" => |status| status.settled,
             "stalled" => |status| status.stalled,
             "vouchable" => |status| status.awaits_word && !status.has_forgotten,

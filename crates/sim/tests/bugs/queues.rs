@@ -196,3 +196,26 @@ fn a_node_that_is_not_heard_soon_says_that_it_has_no_majority() {
         ));
     }
 }
+
+/// Its origin's progress waits in the same queue, and no other replica has the edit either.
+#[test]
+fn a_replica_reports_the_edits_that_wait_in_a_queue_on_their_way_to_it() {
+    tell(
+        "
+        bob@west add eggs 1    -> ok
+        wait 5000
+        expect east not lacking
+        hold Change Progress from west
+        bob@west add milk 1    -> ok
+        wait 4000
+        expect east lacking
+        expect east not behind
+        expect west not lacking
+        wait 20000
+        expect east lacking
+        pass Change Progress
+        wait 200
+        expect east not lacking
+        ",
+    );
+}
