@@ -280,6 +280,9 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [At an old disk, a repeated add shows beside the `set` that had seen it](bug-repeat-at-an-old-disk-escapes-a-set.md)
 - [The repeat of a claim whose turn was given up ran again](bug-lost-claim-ran-again.md)
 - [A longer route closed the window](bug-longer-route-closed-the-window.md)
+- [A pause passed for a full link](bug-pause-passed-for-a-full-link.md)
+- [`edits_behind` missed the edits that waited in a queue](bug-edits-behind-missed-a-queue.md)
+- [Small frames ended a gRPC client's connection](bug-small-frames-ended-a-connection.md)
 - [Full links left claims in doubt](bug-full-links-left-claims-in-doubt.md)
 - [A `set` under an erase's token left another copy of an erased add](bug-erases-token-named-no-erased-edit.md)
 - [An erased add returned from a disk that was declared destroyed](bug-erased-add-returned-from-a-destroyed-disk.md)

@@ -6,8 +6,11 @@
 //!
 //! What waits there also uses up the connection's window. On a gateway's connection that would stop other households'
 //! requests, so there a pipeline that waits goes on reading, into memory that its household pays for.
+//!
+//! So does one whose frames are small, as a generated client's are. HTTP/2 ends the whole connection if some 8,000 of those wait.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -29,6 +32,12 @@ const MAX_BYTES: usize = 16 << 20;
 const CHECK_EVERY: Duration = Duration::from_millis(10);
 /// What a chunk that was read ahead takes beside its bytes.
 const CHUNK_BYTES: usize = 128;
+/// Chunks that are read ahead are joined, up to about this length.
+const JOINED_BYTES: usize = 8 << 10;
+/// HTTP/2 counts what a frame that waits lacks of this length, less what others have beyond it.
+const SMALL_FRAME_BYTES: isize = 256;
+/// Bounds that count here, so that it goes by the latest frames.
+const MAX_SHORTFALL: isize = 16 * SMALL_FRAME_BYTES;
 
 pub struct Pileup {
     call: Arc<OpenCall>,
@@ -42,7 +51,9 @@ struct Chunks {
     body: Fuse<BodyDataStream>,
     /// What HTTP/2 may be keeping.
     kept_bytes: usize,
-    read_ahead: VecDeque<Result<Bytes, axum::Error>>,
+    /// Above zero while frames are small.
+    shortfall: isize,
+    read_ahead: VecDeque<Result<Vec<u8>, axum::Error>>,
     read_ahead_memory: Hold,
 }
 
@@ -51,33 +62,47 @@ impl Chunks {
         let Some(chunk) = self.read_ahead.pop_front() else { return self.poll_body(context) };
         self.read_ahead_memory.resize(self.read_ahead_memory.bytes() - memory_of(&chunk));
         self.read_ahead.shrink_to(2 * self.read_ahead.len());
-        Poll::Ready(Some(chunk))
+        Poll::Ready(Some(chunk.map(Bytes::from)))
     }
 
     fn poll_body(&mut self, context: &mut Context) -> Poll<Chunk> {
         let polled = self.body.poll_next_unpin(context);
-        self.kept_bytes = match &polled {
-            Poll::Ready(Some(Ok(chunk))) => self.kept_bytes.saturating_sub(chunk.len()),
-            _ => 0,
-        };
+        if let Poll::Ready(Some(Ok(chunk))) = &polled {
+            self.kept_bytes = self.kept_bytes.saturating_sub(chunk.len());
+            let shortfall = self.shortfall + SMALL_FRAME_BYTES - chunk.len().cast_signed();
+            self.shortfall = shortfall.clamp(-MAX_SHORTFALL, MAX_SHORTFALL);
+        } else {
+            self.kept_bytes = 0;
+        }
         polled
     }
 
-    fn read_ahead(&mut self) -> Result<(), Overload> {
-        while let Poll::Ready(Some(chunk)) = self.poll_body(&mut Context::from_waker(Waker::noop())) {
-            self.read_ahead_memory.resize(self.read_ahead_memory.bytes() + memory_of(&chunk));
-            self.read_ahead.push_back(chunk.map(|bytes| Bytes::copy_from_slice(&bytes)));
+    /// Takes what waits in HTTP/2, if its frames are small or if `takes_all`.
+    fn read_ahead(&mut self, context: &mut Context, takes_all: bool) -> Result<(), Overload> {
+        while (takes_all || self.shortfall > 0)
+            && let Poll::Ready(Some(chunk)) = self.poll_body(context)
+        {
+            let has_room =
+                |last: &mut Result<Vec<u8>, _>| last.as_ref().is_ok_and(|it| it.len() < JOINED_BYTES);
+            let last = self.read_ahead.pop_back_if(|last| chunk.is_ok() && has_room(last));
+            let others = self.read_ahead_memory.bytes() - last.as_ref().map_or(0, memory_of);
+            let mut joined = last.and_then(Result::ok).unwrap_or_default();
+            let joined = chunk.map(|bytes| joined.extend_from_slice(&bytes)).map(|()| joined);
+            self.read_ahead_memory.resize(others + memory_of(&joined));
+            self.read_ahead.push_back(joined);
             if self.read_ahead_memory.bytes() > MAX_BYTES {
                 return Err(Overload::ConnectionMemory);
             }
-            self.read_ahead_memory.account().check_household_room()?;
+            if takes_all || self.read_ahead_memory.bytes() > WINDOW_BYTES as usize {
+                self.read_ahead_memory.account().check_household_room()?;
+            }
         }
         Ok(())
     }
 }
 
-fn memory_of(chunk: &Result<Bytes, axum::Error>) -> usize {
-    CHUNK_BYTES + chunk.as_ref().map_or(0, Bytes::len)
+fn memory_of(chunk: &Result<Vec<u8>, axum::Error>) -> usize {
+    CHUNK_BYTES + chunk.as_ref().map_or(0, Vec::capacity)
 }
 
 fn lock(chunks: &Mutex<Chunks>) -> MutexGuard<'_, Chunks> {
@@ -90,6 +115,7 @@ impl Pileup {
         let chunks = Arc::new(Mutex::new(Chunks {
             body: body.into_data_stream().fuse(),
             kept_bytes: 0,
+            shortfall: 0,
             read_ahead: VecDeque::new(),
             read_ahead_memory: account.hold(0),
         }));
@@ -100,8 +126,12 @@ impl Pileup {
     /// Awaits something that keeps the pipeline from reading. Fails if too much piles up meanwhile.
     pub async fn during<T>(&self, wait: impl Future<Output = T>) -> Result<T, Overload> {
         let mut wait = pin!(wait);
-        if let Some(at_once) = wait.as_mut().now_or_never() {
-            return Ok(at_once);
+        let mut wait = poll_fn(|context| {
+            lock(&self.chunks).read_ahead(context, false)?;
+            wait.as_mut().poll(context).map(Ok)
+        });
+        if let Some(at_once) = (&mut wait).now_or_never() {
+            return at_once;
         }
         let (mut counted, mut memory) = (self.call.connection_input(), self.account.hold(0));
         loop {
@@ -111,7 +141,7 @@ impl Pileup {
             let mut chunks = lock(&self.chunks);
             chunks.kept_bytes += more;
             if self.call.is_on_gateway() {
-                chunks.read_ahead()?;
+                chunks.read_ahead(&mut Context::from_waker(Waker::noop()), true)?;
             }
             let excess = chunks.kept_bytes.saturating_sub(WINDOW_BYTES as usize);
             memory.resize(excess.min(MAX_BYTES));
@@ -121,7 +151,7 @@ impl Pileup {
                 self.account.check_household_room()?;
             }
             if let Ok(result) = ended {
-                return Ok(result);
+                return result;
             }
         }
     }
