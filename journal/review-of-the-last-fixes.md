@@ -46,4 +46,11 @@ To mask it brings back the vanishing item, and to blank its text leaves the name
 
 ## Times that the clocks have shown
 
-This was only read. A loss can now bar new ids for much longer than a minute. A last disk that was cut off before most clocks leapt knows as little as one that was down.
+A loss can now bar new ids for much longer than a minute. A last disk that was cut off before most clocks leapt knows as little as one that was down.
+
+Four seeds with a total loss, leaping clocks and wrong devices demanded a claim at a barred time. Seed 1099 no longer did once other fixes had landed.
+In 1057 and 1156 most clocks had shown a time within a minute of it. A lost id may be from there, so that bar is needed unless a replica has witnessed what ran.
+In 1102 no wall clock had, but every monotonic clock had leapt 31 s. A node carries the regions' clocks forward by that one. Whether it would really run an id from that time was not tried, so this bar may be wider than it must be.
+
+The examiner now waits out just those times, and a minute on each side. It takes them from the world's own clocks and asks no replica, so a bar on any other time still fails. No answer has a new excuse.
+It does not notice a bar that a witness should have lifted. One story covers that.

@@ -35,6 +35,10 @@ pub struct Misled {
     /// The furthest that any clock has been behind.
     pub max_lag_micros: u64,
     common_leads: Vec<CommonLead>,
+    /// The same for the clocks of a majority of the regions.
+    majority_leads: Vec<CommonLead>,
+    /// A node carries the regions' clocks forward by its monotonic one. So after a leap of that, they seem ahead until it hears them again.
+    seeming_leads: Vec<CommonLead>,
     /// The regions in which a clock has been wrong. A vote outlasts its clock's correction for as long as a cut does.
     wrong_regions: BTreeSet<usize>,
 }
@@ -54,6 +58,11 @@ impl Misled {
     /// For a cluster that is restored from this one's backup. Its clocks are right, but an expired id stays expired.
     pub fn after_restore(&self) -> Self {
         Self { newest_id: self.newest_id, ..Self::default() }
+    }
+
+    pub fn note_uptime_leap(&mut self, unix_micros: u64, by: Duration) {
+        let span = unix_micros..unix_micros + TIME_TO_HEAR_CLOCKS.as_micros() as u64;
+        self.seeming_leads.push(CommonLead { span, lead: by.as_micros() as u64 });
     }
 
     pub fn note_expired(&mut self, key: &Key, id: RequestId) {
@@ -123,16 +132,29 @@ impl World {
 
     fn note_common_lead(&mut self) {
         let lead_of = |region| self.shape.nodes_in(region).map(|node| self.lead_micros(node)).max();
-        let (lead, now) =
-            ((0..self.shape.regions).filter_map(lead_of).min().unwrap_or(0), self.unix_micros());
-        let leads = &mut self.misled.common_leads;
-        if leads.last().is_none_or(|it| it.lead != lead) {
-            leads
-                .last_mut()
-                .into_iter()
-                .for_each(|it| it.span.end = now + TIME_TO_HEAR_CLOCKS.as_micros() as u64);
-            leads.push(CommonLead { span: now..u64::MAX, lead });
+        let (mut sorted, now) =
+            (Vec::from_iter((0..self.shape.regions).filter_map(lead_of)), self.unix_micros());
+        sorted.sort_unstable();
+        let of_all = sorted.first().copied().unwrap_or(0);
+        let of_most = sorted.iter().rev().nth(self.shape.majority() - 1).copied().unwrap_or(0);
+        let Misled { common_leads, majority_leads, .. } = &mut self.misled;
+        for (leads, lead) in [(common_leads, of_all), (majority_leads, of_most)] {
+            if leads.last().is_none_or(|it| it.lead != lead) {
+                leads
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|it| it.span.end = now + TIME_TO_HEAR_CLOCKS.as_micros() as u64);
+                leads.push(CommonLead { span: now..u64::MAX, lead });
+            }
         }
+    }
+
+    /// The Unix milliseconds that most regions' clocks have shown too early, or have seemed to, up to this true one.
+    pub fn times_shown_early(&self, until_millis: u64) -> impl Iterator<Item = Range<u64>> {
+        let until = until_millis * 1000;
+        let leads = self.misled.majority_leads.iter().chain(&self.misled.seeming_leads);
+        let leads = leads.filter(move |it| it.lead > 0 && it.span.start <= until);
+        leads.map(move |it| (it.span.start + it.lead) / 1000..(it.span.end.min(until) + it.lead) / 1000)
     }
 
     /// If all clocks are ahead, that is the time, and an edit's id may expire by it. One from a time that neither they
