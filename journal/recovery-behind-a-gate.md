@@ -18,7 +18,7 @@ That is evidence only for the branches that those seeds reach.
 
 ## The choice
 
-The usual path states a `Need`, and gets a `Passage`. It tells recovery of three kinds of `Event`.
+The usual path states a `Need`, and gets a `Passage`. It tells recovery of four kinds of `Event`.
 
 | | Before | After |
 |---|---|---|

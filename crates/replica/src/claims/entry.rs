@@ -286,7 +286,7 @@ impl Entry {
 impl<O: Object> Visit<'_, O> {
     /// The delta and the cut for an entry made here.
     pub fn unagreed(&mut self) -> (Bytes, Option<Box<Cut>>) {
-        self.object_to_returned_edits();
+        self.report(Event::Counting);
         (self.cx.bytes(|out| self.slot.object.unagreed(out)), self.cut().map(Box::new))
     }
 

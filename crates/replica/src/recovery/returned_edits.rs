@@ -23,7 +23,7 @@ impl Replica {
 
 impl<O: Object> Visit<'_, O> {
     /// Must come before the object's unagreed edits are shown, offered or agreed on.
-    pub fn object_to_returned_edits(&mut self) {
+    pub(super) fn object_to_returned_edits(&mut self) {
         if self.replica.may_have_returned_edits(self.slot) {
             let lost_by = self.replica.losses.horizon(Horizon::Retirements);
             for change in self.slot.object.objections(lost_by, &|dot| self.is_dead(dot)) {

@@ -6,7 +6,7 @@ use trellis_lattice::{Object, Point, Seen, counter};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::recovery::gate::{Need, Passage};
+use crate::recovery::gate::{Event, Need, Passage};
 use crate::{Refusal, View};
 
 /// The edits that an object lacked, and since when. An earlier answer may be from before they were made.
@@ -19,7 +19,7 @@ pub struct SoughtCopies {
 impl<O: Object> Visit<'_, O> {
     /// For a request that came at that time. With all peers in reach, it asks whether any has the copies.
     pub fn is_in_doubt(&mut self, operation: Option<&[u8]>, arrived: Duration) -> bool {
-        self.object_to_returned_edits();
+        self.report(Event::Counting);
         let is_in_doubt =
             |it: &mut Self| it.slot.object.is_in_doubt(it.replica.stability.everywhere(), operation);
         if !is_in_doubt(self) {

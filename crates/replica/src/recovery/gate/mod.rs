@@ -68,6 +68,8 @@ pub enum Need<'a> {
 pub enum Event<'a> {
     /// This replica has logged a change of its own.
     Issued(&'a Change<'a>),
+    /// Its unagreed edits are about to be shown, offered or agreed on. After an accepted loss, recovery may first object to some.
+    Counting,
     /// Committed entries wait for a turn that no replica has. It is lost, and an operator must hear of that.
     TurnMissing,
     /// The object could not take the edits of a committed entry.
@@ -163,12 +165,13 @@ impl<O: Object> Visit<'_, O> {
         let was_clear = cfg!(debug_assertions) && self.replica.is_clear();
         match event {
             Event::Issued(change) => self.replica.unspread.note_change(self.cx, change),
+            Event::Counting => self.object_to_returned_edits(),
             Event::TurnMissing => self.doubt(false),
             Event::EditsRefused => self.compare_with_every_peer(),
         }
         debug_assert_eq!(
             self.replica.is_clear(),
-            was_clear && matches!(event, Event::Issued(_)),
+            was_clear && matches!(event, Event::Issued(_) | Event::Counting),
             "invariant: damage shuts the gate, and an edit does not"
         );
     }
@@ -182,10 +185,18 @@ impl<O: Object> Visit<'_, O> {
             && !self.slot.object.has_skipped_retirement(&session.frontier.seen)
     }
 
+    /// In a clear shard: whether the gate would let this session read the object.
+    #[inline]
+    pub fn is_plainly_readable(&self, session: &Token) -> bool {
+        self.plainly_covers(session)
+            && !self.slot.object.may_be_in_doubt()
+            && !self.replica.may_have_returned_edits(self.slot)
+    }
+
     /// All that a short path has to check for each need, in a clear shard. Where this says no, it must ask the gate.
     fn passes_when_clear(&self, need: Need) -> bool {
         match need {
-            Need::Read(caller) => self.plainly_covers(&caller.token) && !self.slot.object.may_be_in_doubt(),
+            Need::Read(caller) => self.is_plainly_readable(&caller.token),
             Need::Session(caller, _) => self.plainly_covers(&caller.token),
             Need::Turn(turn) => turn <= self.slot.head.turn,
             Need::Edit(..) | Need::WaitingEdit(_) => true,
