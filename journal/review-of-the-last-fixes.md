@@ -41,8 +41,11 @@ Read but not tested: an import names only the first run of shadows by its origin
 ## Awaited sets
 
 **[The fix](await-after.md#steps-that-lack-the-later-edit) lets erased text stay.** A late copy of an erased `put` is not masked while it is open, and it is open while an edit that its token saw is out of reach.
-Its item, field and text then outlast every collection. Format 5 masks it. `known_issue_a_late_copy_of_an_erased_put` shows both.
+Its item, field and text then outlast every collection. Format 5 masks it.
 To mask it brings back the vanishing item, and to blank its text leaves the names. It needs a mask that can still be voided, which was not built.
+
+A copy is now masked if some mask has seen all that it has, as its first copy's has under the same token. Nothing voids that mask, so it makes no difference if the copy is void.
+The text still stays, until the awaited edit comes, if the copy has seen more than every mask. That is a repeat under a newer token, or an edit that an erased removal had seen without all that it saw.
 
 ## Times that the clocks have shown
 

@@ -338,9 +338,9 @@ fn await_after_survives_the_way_to_another_node() {
     }
 }
 
-/// Its token has seen an edit that does not come. Format 6 holds the copy back from the masks, since that edit might void it.
+/// Its token has seen an edit that does not come.
 #[test]
-fn known_issue_a_late_copy_of_an_erased_put_keeps_its_text_while_it_waits() {
+fn a_late_copy_of_an_erased_put_loses_its_text_though_it_waits() {
     for new_list in FORMATS {
         let [mut west, mut east, mut lost] = [1, 2, 3].map(new_list);
         lost.plain(add(1));
@@ -351,6 +351,25 @@ fn known_issue_a_late_copy_of_an_erased_put_keeps_its_text_while_it_waits() {
         west.merge(&east);
         (0..4).for_each(|_| collect_on(&mut west, 0));
         let has = |text: &[u8]| west.bytes().windows(text.len()).any(|it| it == text);
-        assert_eq!((has(b"secret"), has(b"milk")), (west.is_of_format_6, west.is_of_format_6));
+        assert_eq!((has(b"secret"), has(b"milk")), (false, false));
     }
+}
+
+/// Only the repeat has seen the edit that does not come, and that edit might void it.
+#[test]
+fn known_issue_an_erased_put_that_is_repeated_under_a_newer_token_keeps_its_text_while_it_waits() {
+    let [mut west, mut east, mut lost] = [1, 2, 3].map(Replica::list_of_format_6);
+    let put = sealed(1, &[Edit::Put { item: Some("milk"), field: "note", text: "secret" }]);
+    send(&mut west, &put).unwrap();
+    lost.plain(add(1));
+    east.submit(&put, &lost.read(Token::default()).unwrap()).unwrap();
+    erase(&mut west);
+    west.merge(&east);
+    let has_text_after_collections = |list: &mut Replica| {
+        (0..4).for_each(|_| collect_on(list, 0));
+        list.bytes().windows(6).any(|it| it == b"secret")
+    };
+    assert!(has_text_after_collections(&mut west));
+    west.merge(&lost);
+    assert!(!has_text_after_collections(&mut west));
 }
