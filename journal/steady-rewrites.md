@@ -32,3 +32,16 @@ The price is room: a disk that is half full now holds about twice the garbage.
 A checkpoint was put off only below 8,192 records, to bound a start. At the full peak on 25 nodes a shard has more in 30 s, so none was ever put off.
 The bound is now 8 million for a node, which 1,024 shards already had, and at most 32,768 for a shard. In the runs above a node wrote 12,000 objects a second when its checkpoints came every 70 s,
 and 25,000 when they came every 25 s; but those were different nodes, at different points of a wave. Its start then reads up to three times as much log, at about 14 s of CPU for each GiB. Neither was measured on 25 nodes.
+
+## Checkpoints that eviction begins
+
+At a fifth of the peak, single seconds had an edit p99 of 30 to 130 ms. By samples, about three quarters of all checkpoints were begun by eviction, which did not ask the host's pace.
+A full cache finds unwritten lists in every shard within a few turns. So all began together, and each then encoded 256 lists or more in the same tick.
+
+| Option | Verdict |
+|---|---|
+| Smaller slices | Not built. A tick's work is the rate of writing times 25 ms, however it is split among the shards |
+| Always wait for the pace | Not built. A catch-up changes lists faster than the pace has seen, and clients would be refused for memory |
+| **Wait for the pace while the cache is less than a 32nd over its budget** | Chosen. That is about 20 s of cold loads at the peak, and an eighth of the slack before clients are refused |
+
+Its gain was not measured by itself.
