@@ -44,6 +44,9 @@ enum Command {
         /// Leave the other out
         #[arg(long, value_enum)]
         only: Option<peers::Peer>,
+        /// The program that stands for Redis, such as valkey-server
+        #[arg(long, default_value = "redis-server", value_name = "FILE")]
+        redis_server: PathBuf,
     },
     /// A list of 25,000 items against one of 12
     LongList {
@@ -71,7 +74,7 @@ fn main() -> Result<()> {
     };
     let setup = machine::Setup::new(binary, args.rounds, args.scale)?;
     let ratios = match args.command {
-        Command::Peers { only } => peers::compare(&setup, only)?,
+        Command::Peers { only, redis_server } => peers::compare(&setup, only, &redis_server)?,
         Command::LongList { periods } => sizes::long_list(&setup, periods)?,
         Command::Cores => sizes::cores(&setup)?,
         Command::Interfaces { cores } => sizes::interfaces(&setup, cores.into())?,

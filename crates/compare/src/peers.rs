@@ -2,6 +2,7 @@
 //!
 //! Wherever a figure can be taken in two ways, the peer gets the kinder one.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -63,10 +64,10 @@ struct Round {
     failover_gap: f64,
 }
 
-pub fn compare(setup: &Setup, only: Option<Peer>) -> Result<Vec<Ratio>> {
+pub fn compare(setup: &Setup, only: Option<Peer>, redis_server: &Path) -> Result<Vec<Ratio>> {
     let mut ratios = Vec::new();
     if only != Some(Peer::Etcd) {
-        ratios.extend(against_redis(setup)?);
+        ratios.extend(against_redis(setup, redis_server)?);
     }
     if only != Some(Peer::Redis) {
         ratios.extend(against_etcd(setup)?);
@@ -75,13 +76,13 @@ pub fn compare(setup: &Setup, only: Option<Peer>) -> Result<Vec<Ratio>> {
     Ok(ratios)
 }
 
-fn against_redis(setup: &Setup) -> Result<Vec<Ratio>> {
+fn against_redis(setup: &Setup, server: &Path) -> Result<Vec<Ratio>> {
     let (lists, connections) = (edited_lists(setup), EVERY_REGION.len());
     // The same for both, since either is far cheaper flat out, with deep pipelines.
     let [edits, mixed] = [EDITS_PER_S, MIXED_PER_S]
         .map(|per_s| Pace::Open { per_s: per_s * setup.scale, seconds: EDIT_SECONDS });
     let filled_redis = || {
-        let redis = Redis::start(setup)?;
+        let redis = Redis::start(setup, server)?;
         redis.edit(
             lists,
             0,

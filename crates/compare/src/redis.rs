@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -35,10 +36,10 @@ pub struct Redis {
 }
 
 impl Redis {
-    pub fn start(setup: &Setup) -> Result<Self> {
+    pub fn start(setup: &Setup, server: &Path) -> Result<Self> {
         let (dir, addresses) = (TempDir::with_prefix("redis-")?, free_addresses(COPIES)?);
         let start = |address: &SocketAddr| {
-            let (port, mut command) = (address.port().to_string(), Command::new("redis-server"));
+            let (port, mut command) = (address.port().to_string(), Command::new(server));
             let data = dir.path().join(&port);
             std::fs::create_dir(&data)?;
             command.args(["--port", &port]).arg("--dir").arg(&data).args(SETTINGS.as_flattened());
