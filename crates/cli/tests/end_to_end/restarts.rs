@@ -123,3 +123,18 @@ fn a_restart_among_only_three_regions_means_no_majority_until_a_fourth_returns()
     cluster.cut(&["east"]);
     assert_eq!(list.claim(NORTH, "milk", "ann")["outcome"]["position"], 2);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_that_is_confined_to_a_core_has_it_in_every_life() {
+    let cluster = Cluster::prepare(Cluster::config());
+    let core = trellis_demo::cores::allowed().unwrap().pop().unwrap();
+    cluster.confine(EAST, vec![core]).unwrap();
+    for _ in 0..2 {
+        cluster.start(EAST).unwrap();
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(EAST).unwrap().unwrap())).unwrap();
+        assert!(status.contains(&format!("Cpus_allowed_list:\t{core}\n")), "{status}");
+        cluster.kill(EAST).unwrap();
+    }
+}
