@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 
+use prost::Message;
 use tokio::sync::mpsc;
 use tonic::Status;
 use trellis_api::lists_client::ListsClient;
@@ -10,6 +11,7 @@ use trellis_api::{Access, Member, Request, Requests, Response};
 
 use crate::dial::{Channel, dial};
 use crate::link::lists_client;
+use crate::wire::Batch;
 
 /// Called for each connection to a node. What it returns is dropped with that connection, and breaks it by ending,
 /// with the reason.
@@ -37,8 +39,14 @@ impl Destination {
 }
 
 /// Gives a batch's calls to a carrier, and leaves its pings. `None` if it has none.
-pub(crate) fn divert(mut batch: Requests, calls: &mpsc::UnboundedSender<Request>) -> Option<Requests> {
-    // If the carrier has ended, so will the stream.
-    batch.requests.extract_if(.., |request| request.call.is_some()).for_each(|call| drop(calls.send(call)));
-    Some(batch).filter(|batch| !batch.requests.is_empty())
+pub(crate) fn divert(batch: Batch, calls: &mpsc::UnboundedSender<Request>) -> Option<Batch> {
+    let mut pings = Batch::default();
+    for request in Requests::decode(batch.bytes()).expect("we have encoded it").requests {
+        match request.call {
+            // If the carrier has ended, so will the stream.
+            Some(_) => drop(calls.send(request)),
+            None => pings.push(request.tag, None),
+        }
+    }
+    Some(pings).filter(|pings| !pings.bytes().is_empty())
 }

@@ -49,6 +49,7 @@ mod tokens;
 mod unshown;
 mod watch;
 mod watches;
+mod wire;
 
 pub use call::CallExt;
 #[doc(hidden)]

@@ -11,7 +11,7 @@ use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use trellis_api::lists_client::ListsClient;
-use trellis_api::{Access, ErrorCode, Map, Member, Request, Requests, Response};
+use trellis_api::{Access, ErrorCode, Map, Member};
 
 use crate::carrier::{Carrier, Consignment, Destination, divert};
 use crate::dial::{Channel, dial_counting};
@@ -19,6 +19,7 @@ use crate::discovery::map_at;
 use crate::health::Health;
 use crate::ramp::Ramp;
 use crate::received::Received;
+use crate::wire::{self, Answers, Batch, MAX_ANSWER_BYTES};
 
 /// A ping is a request without a call. The node answers at the door, with its time.
 pub(crate) const PING_TAG: u64 = 0;
@@ -26,8 +27,6 @@ const DIAL_PAUSE: Duration = Duration::from_millis(250);
 /// Far more than the frames with which a gateway keeps a connection to a dead node going.
 const MIN_PROGRESS_BYTES: usize = 8 << 10;
 const QUEUED_BATCHES: usize = 64;
-/// A batch of answers may hold several lists of 50,000 items.
-const MAX_ANSWER_BYTES: usize = 256 << 20;
 
 pub(crate) enum Event {
     Link { link: usize, dial: u32, news: News },
@@ -37,7 +36,7 @@ pub(crate) enum Event {
 
 pub(crate) enum News {
     Connected(Stream),
-    Answers(Vec<Response>),
+    Answers(Answers),
     /// `foreign` is the map of the other cluster that the node belongs to, if that is why.
     Broken {
         status: Status,
@@ -54,9 +53,16 @@ pub(crate) struct Connection {
     pub dial: u32,
 }
 
+/// How calls and answers cross a connection.
+#[derive(Clone)]
+pub(crate) struct Carriage {
+    pub carrier: Option<Carrier>,
+    pub leaves_lists_encoded: bool,
+}
+
 pub(crate) struct Stream {
     pub channel: Channel,
-    pub batches: mpsc::Sender<Requests>,
+    pub batches: mpsc::Sender<Batch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -145,7 +151,7 @@ impl Link {
         link: usize,
         access: Access,
         cluster: String,
-        carrier: Option<Carrier>,
+        carriage: Carriage,
         events: mpsc::Sender<Event>,
     ) {
         self.close();
@@ -163,8 +169,8 @@ impl Link {
                 has_answered.fetch_or(matches!(news, News::Answers(_)), Relaxed);
                 drop(events.send(Event::Link { link, dial, news }).await)
             };
-            let is_all_on_stream = carrier.is_none();
-            let Err(status) = relay(&to, carrier, received, &tell).await;
+            let is_all_on_stream = carriage.carrier.is_none();
+            let Err(status) = relay(&to, carriage, received, &tell).await;
             let is_refusal = trellis_api::Error::from(status.clone()).code() == ErrorCode::NoReplica;
             let is_ours = has_answered.load(Relaxed);
             // A link that has answered gets calls until it is reported broken, so that must wait for no question.
@@ -198,8 +204,7 @@ impl Link {
     pub fn ping(&mut self, now: Instant) {
         if let Some(stream) = &self.stream {
             // A stream too full to take the ping will either bring answers soon or deserves to count as silent.
-            let _ =
-                stream.batches.try_send(Requests { requests: vec![Request { tag: PING_TAG, call: None }] });
+            let _ = stream.batches.try_send(Batch::of(PING_TAG, None));
             self.health.pinged(now);
         }
     }
@@ -217,7 +222,7 @@ pub(crate) fn lists_client(channel: Channel) -> ListsClient<Channel> {
 
 async fn relay<F: Future<Output = ()>>(
     to: &Destination,
-    carrier: Option<Carrier>,
+    Carriage { carrier, leaves_lists_encoded }: Carriage,
     received: Received,
     tell: impl Fn(News) -> F,
 ) -> Result<std::convert::Infallible, Status> {
@@ -225,29 +230,30 @@ async fn relay<F: Future<Output = ()>>(
     let (batches, outgoing) = mpsc::channel(QUEUED_BATCHES);
     tell(News::Connected(Stream { channel: channel.clone(), batches })).await;
     let outgoing = ReceiverStream::new(outgoing);
-    let Some(carrier) = carrier else { return stream(channel, outgoing, &tell).await };
+    let Some(carrier) = carrier else { return stream(channel, outgoing, leaves_lists_encoded, &tell).await };
     let ((diverted, calls), (answers, mut carried)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let pass_on = async {
         let mut batch = Vec::new();
         while carried.recv_many(&mut batch, usize::MAX).await > 0 {
-            tell(News::Answers(std::mem::take(&mut batch))).await;
+            tell(News::Answers(std::mem::take(&mut batch).into())).await;
         }
     };
     let carry = async { tokio::join!(carrier(Consignment { to: to.clone(), calls, answers }), pass_on).0 };
     tokio::select! {
-        broken = stream(channel, outgoing.filter_map(move |batch| divert(batch, &diverted)), &tell) => broken,
+        broken = stream(channel, outgoing.filter_map(move |batch| divert(batch, &diverted)), false, &tell) => broken,
         reason = carry => Err(Status::unavailable(reason)),
     }
 }
 
 async fn stream<F: Future<Output = ()>>(
     channel: Channel,
-    outgoing: impl tokio_stream::Stream<Item = Requests> + Send + 'static,
+    outgoing: impl tokio_stream::Stream<Item = Batch> + Send + 'static,
+    leaves_lists_encoded: bool,
     tell: impl Fn(News) -> F,
 ) -> Result<std::convert::Infallible, Status> {
-    let mut answers = lists_client(channel).pipeline(outgoing).await?.into_inner();
-    while let Some(batch) = answers.message().await? {
-        tell(News::Answers(batch.responses)).await;
+    let mut messages = wire::open(channel, outgoing).await?;
+    while let Some(message) = messages.message().await? {
+        tell(News::Answers(Answers::decode(&message, leaves_lists_encoded)?)).await;
     }
     Err(Status::unavailable("the node closed the stream"))
 }

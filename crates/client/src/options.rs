@@ -33,6 +33,11 @@ pub struct Options {
     // journal/lean-door.md.
     #[doc(hidden)]
     pub carrier: Option<crate::Carrier>,
+    // Saves a quarter of the benchmark's CPU. Off, since most callers want a `List`. Turn it on in a pipeline that
+    // reads many lists and keeps none. See journal/yardstick.md.
+    /// Most reads then have `Finished::encoded_list` in place of their list. An observer turns it off.
+    #[doc(hidden)]
+    pub leaves_lists_encoded: bool,
 }
 
 impl Default for Options {
@@ -46,6 +51,7 @@ impl Default for Options {
             max_in_flight: 1 << 16,
             observer: None,
             carrier: None,
+            leaves_lists_encoded: false,
         }
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use trellis_api::{Access, Error, ErrorCode, Map, shard_of};
 
 use crate::discovery::ask_for_map;
-use crate::link::{Event, Link, State};
+use crate::link::{Carriage, Event, Link, State};
 use crate::{Options, fallback};
 
 /// In a larger cluster, only one node in each region is dialled before a call needs it.
@@ -51,15 +51,16 @@ pub(crate) struct Router {
     shares_fallback: bool,
     home: Option<String>,
     pub access: Access,
-    carrier: Option<crate::Carrier>,
+    carriage: Carriage,
     pub events: mpsc::Sender<Event>,
 }
 
 impl Router {
     pub fn new(map: Map, options: &Options, events: mpsc::Sender<Event>) -> Self {
         let (links, member_links, shard_links, regions) = Default::default();
-        let (home, access, carrier) =
-            (options.region.clone(), options.access.clone(), options.carrier.clone());
+        let (home, access) = (options.region.clone(), options.access.clone());
+        let leaves_lists_encoded = options.leaves_lists_encoded && options.observer.is_none();
+        let carriage = Carriage { carrier: options.carrier.clone(), leaves_lists_encoded };
         let mut router = Self {
             links,
             map: Map::default(),
@@ -69,7 +70,7 @@ impl Router {
             shares_fallback: false,
             home,
             access,
-            carrier,
+            carriage,
             events,
         };
         router.adopt(map);
@@ -200,7 +201,7 @@ impl Router {
 
     pub fn redial(&mut self, link: usize) {
         let (access, cluster) = (self.access.clone(), self.map.cluster.clone());
-        self.links[link].redial(link, access, cluster, self.carrier.clone(), self.events.clone());
+        self.links[link].redial(link, access, cluster, self.carriage.clone(), self.events.clone());
     }
 
     fn open(&mut self, link: usize) {

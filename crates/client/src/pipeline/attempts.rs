@@ -276,6 +276,7 @@ impl<T> Pipeline<T> {
                     repeated,
                     refreshed_by,
                     node,
+                    encoded_list: None,
                     trail,
                 });
             }
@@ -443,6 +444,7 @@ impl<T> Pipeline<T> {
             repeated: in_doubt,
             refreshed_by: None,
             node: None,
+            encoded_list: None,
             trail,
         });
     }

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior};
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
-use trellis_api::{ErrorCode, Map, Member, Request, Requests};
+use trellis_api::{ErrorCode, Map, Member, Shown};
 
 use crate::clock::{Clock, lead_of};
 use crate::credentials::{Renewal, fresh_access};
@@ -27,11 +27,13 @@ use crate::link::{Connection, Event, Link, News, PING_TAG, State};
 use crate::retry::Budget;
 use crate::routing::{Router, supersedes};
 use crate::terms::{Generation, Terms, Trail};
+use crate::wire::{Answers, Batch, EncodedRead};
 use crate::{Error, Options, Route, fetch_map};
 use attempts::{Pending, key_of, unknown};
 
 const QUEUED_EVENTS: usize = 1024;
 const BATCH_BYTES: usize = 64 << 10;
+const USUAL_REQUEST_BYTES: usize = 200;
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 << 20;
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(700);
 const TICKS_PER_SWEEP: u64 = 8;
@@ -59,6 +61,9 @@ pub struct Finished<T> {
     pub refreshed_by: Option<Arc<Member>>,
     /// The node that gave the answer, if the result is one.
     pub node: Option<Arc<Member>>,
+    /// See `Options::leaves_lists_encoded`.
+    #[doc(hidden)]
+    pub encoded_list: Option<prost::bytes::Bytes>,
     pub(crate) trail: Trail,
 }
 
@@ -210,7 +215,11 @@ impl<T> Pipeline<T> {
         while self.finished.is_empty() {
             self.turn().await;
         }
-        into.append(&mut self.finished);
+        if into.is_empty() {
+            std::mem::swap(into, &mut self.finished)
+        } else {
+            into.append(&mut self.finished)
+        }
     }
 
     /// The connection on which a call on `list` would go now.
@@ -332,7 +341,7 @@ impl<T> Pipeline<T> {
                     self.adopt(map, now);
                 }
             }
-            News::Answers(responses) => {
+            News::Answers(Answers { responses, reads }) => {
                 link.health.heard();
                 link.received.reset();
                 link.foreign = None;
@@ -350,7 +359,17 @@ impl<T> Pipeline<T> {
                         self.end_attempt(key, answer, now);
                     }
                 }
+                reads.into_iter().for_each(|read| self.end_read(read, now));
             }
+        }
+    }
+
+    fn end_read(&mut self, EncodedRead { tag, token, list }: EncodedRead, now: Instant) {
+        let Some(key) = key_of(&self.pending, tag) else { return };
+        let place = self.finished.len();
+        self.end_attempt(key, Answer::Shown(Shown { token, ..Shown::default() }), now);
+        if let Some(finished) = self.finished.get_mut(place).filter(|it| it.result.is_ok()) {
+            finished.encoded_list = Some(list);
         }
     }
 
@@ -420,16 +439,15 @@ impl<T> Pipeline<T> {
                     }
                     break;
                 };
-                let (mut requests, mut bytes) = (Vec::with_capacity(link.outbox.len().min(512)), 0);
-                while bytes < BATCH_BYTES
+                let mut batch =
+                    Batch::with_capacity(BATCH_BYTES.min(link.outbox.len() * USUAL_REQUEST_BYTES));
+                while batch.bytes().len() < BATCH_BYTES
                     && let Some(tag) = link.outbox.pop_front()
                 {
                     let Some(key) = key_of(&self.pending, tag) else { continue };
-                    let call = self.pending[key].submission.call.clone();
-                    bytes += call.encoded_len();
-                    requests.push(Request { tag, call: Some(call) });
+                    batch.push(tag, Some(&self.pending[key].submission.call));
                 }
-                permit.send(Requests { requests });
+                permit.send(batch);
             }
         }
     }

@@ -30,7 +30,7 @@ impl Pipeline<()> {
         let channel = Endpoint::from_static("http://127.0.0.1:1").connect_lazy();
         let channel = Channel::new(channel, Headers::default());
         self.hears(link, News::Connected(Stream { channel, batches: mpsc::channel(1).0 }));
-        self.hears(link, News::Answers(vec![Response { tag: PING_TAG, ..Response::default() }]));
+        self.hears(link, News::Answers(vec![Response { tag: PING_TAG, ..Response::default() }].into()));
     }
 
     fn meets(&mut self, link: usize, cluster: &str) {
