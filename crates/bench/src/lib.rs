@@ -27,6 +27,7 @@ mod names;
 mod nodes;
 mod plan;
 mod population;
+mod prefetch;
 mod probe;
 mod report;
 mod run;

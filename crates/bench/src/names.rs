@@ -12,10 +12,11 @@ pub const UNRECORDED_PREFIX: &str = "aside-";
 const SHOPPER_PREFIX: &str = "shopper-";
 const SUFFIX_BYTES: usize = 10;
 
+const HEX_DIGITS: &[u8; 16] = b"0123456789abcdef";
 const DIGIT_VALUES: [u8; 256] = {
     let (mut values, mut value) = ([u8::MAX; 256], 0);
     while value < 16 {
-        values[b"0123456789abcdef"[value] as usize] = value as u8;
+        values[HEX_DIGITS[value] as usize] = value as u8;
         value += 1;
     }
     values
@@ -52,20 +53,25 @@ fn word(household: u32, serial: u32) -> &'static str {
 }
 
 pub fn item(household: u32, owner: Owner, serial: u32) -> String {
-    format!("{}-{}{serial:08x}", word(household, serial), owner as u8 as char)
+    let word = word(household, serial);
+    let mut name = String::with_capacity(word.len() + SUFFIX_BYTES);
+    name.push_str(word);
+    name.extend(['-', owner as u8 as char]);
+    name.extend((0..8).rev().map(|digit| HEX_DIGITS[(serial >> (4 * digit) & 15) as usize] as char));
+    name
 }
 
 /// `None` for a name that no one would have given an item of this household.
-pub fn parse_item(household: u32, name: &str) -> Option<(Owner, u32)> {
-    let (start, suffix) = name.split_at_checked(name.len().checked_sub(SUFFIX_BYTES)?)?;
-    let owner = match suffix.as_bytes()[..2] {
+pub fn parse_item(household: u32, name: &[u8]) -> Option<(Owner, u32)> {
+    let (start, suffix) = name.split_last_chunk::<SUFFIX_BYTES>()?;
+    let owner = match suffix[..2] {
         [b'-', b'h'] => Owner::Home,
         [b'-', b'a'] => Owner::Away,
         [b'-', b'r'] => Owner::Race,
         _ => return None,
     };
-    let serial = parse_digits(&suffix.as_bytes()[2..], 16)?;
-    (start == word(household, serial)).then_some((owner, serial))
+    let serial = parse_digits(&suffix[2..], 16)?;
+    (start == word(household, serial).as_bytes()).then_some((owner, serial))
 }
 
 pub fn shopper(session: u32) -> String {
@@ -92,9 +98,10 @@ fn parse_digits(digits: &[u8], radix: u8) -> Option<u32> {
 #[test]
 fn names_read_back_and_damaged_ones_do_not() {
     let name = item(7, Owner::Away, 0x40_001a);
-    assert_eq!(parse_item(7, &name), Some((Owner::Away, 0x40_001a)));
+    assert_eq!(parse_item(7, name.as_bytes()), Some((Owner::Away, 0x40_001a)));
     for damaged in [&name[1..], &name[..name.len() - 1], "", "ééééééé"] {
-        assert_eq!(parse_item(7, damaged), None);
+        assert_eq!(parse_item(7, damaged.as_bytes()), None);
     }
+    assert!(name.ends_with("-a0040001a"));
     assert_eq!(parse_shopper(&shopper(42)), Some(42));
 }

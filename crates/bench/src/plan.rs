@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use trellis_api::Member;
-use trellis_client::{Access, Carrier, Options, Pipeline, Route};
+use trellis_client::{Access, Options, Pipeline, Route};
 
 use crate::faults::LostDisks;
 use crate::history::Recorder;
@@ -146,11 +146,10 @@ impl Plan {
     }
 
     pub async fn connect<T>(&self) -> Result<Pipeline<T>> {
-        self.connect_by(None).await
+        self.connect_with(self.recorded()).await
     }
 
-    pub async fn connect_by<T>(&self, carrier: Option<Carrier>) -> Result<Pipeline<T>> {
-        let options = Options { carrier, ..self.recorded() };
+    pub async fn connect_with<T>(&self, options: Options) -> Result<Pipeline<T>> {
         Pipeline::connect(&self.nodes, options).await.context("cannot reach the cluster")
     }
 }

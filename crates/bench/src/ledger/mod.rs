@@ -18,6 +18,7 @@
 //! item that a checkout may or may not have taken is learnt again from the next answer, and one with a call in doubt
 //! is never judged again.
 
+mod listing;
 mod ordered;
 #[cfg(test)]
 mod planted;
@@ -35,6 +36,8 @@ use rand::Rng;
 use crate::faults::LostDisks;
 use crate::names::{self, Owner};
 use crate::population::{Population, Region, Side};
+use crate::prefetch::prefetch;
+pub use listing::Listing;
 pub use source::{Heard, Node, Source};
 pub use trace::{Ending, Trace};
 pub use view::Checks;
@@ -45,6 +48,8 @@ pub const SERIAL_BITS_PER_RUN: u32 = 22;
 pub const NO_ITEM: u32 = 0;
 /// No session has this number.
 pub const NOBODY: u32 = 0;
+/// The processor follows a longer walk by itself.
+const MAX_PREFETCHED_ITEMS: usize = 32;
 
 /// What a decrease that falls short may take the rest from.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -287,6 +292,11 @@ impl Ledger {
             && (self.strayed
                 || lost.include(self.side.region, since)
                 || answered_in.is_some_and(|it| lost.include(it, since)));
+    }
+
+    /// Starts to bring the items into the processor's cache.
+    pub fn prefetch_items(&self) {
+        prefetch(&self.items[..self.items.len().min(MAX_PREFETCHED_ITEMS)]);
     }
 
     pub fn is_excused(&self) -> bool {

@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 use compact_str::CompactString;
 use trellis_api::{self as api, Outcome, Verdict};
 
-use super::view::{Dispute, View};
-use super::{Certainty, Checks, Heard, Intent, Ledger, NO_ITEM, NOBODY, Past, Ticket};
+use super::view::Dispute;
+use super::{Certainty, Checks, Heard, Intent, Ledger, Listing, NO_ITEM, NOBODY, Past, Ticket};
 use crate::names;
 
 /// The outcomes that the side has had, in a few numbers.
@@ -50,7 +50,7 @@ impl Ledger {
             let what = format_args!("cannot have {outcome:?} for {intent:?} by shopper {shopper}");
             self.object(Dispute { serial, ticket, heard, is_firm: true }, checks, what);
         }
-        self.shown(ticket, list, heard, checks);
+        self.shown(ticket, &Listing::of(list), heard, checks);
         let own = self.item_of(ticket.intent);
         for (at, item) in self.items.iter_mut().enumerate() {
             if item.is_fixed_for(ticket, heard) || (own == Some(at) && item.is_seen_by(ticket, heard)) {
@@ -135,7 +135,7 @@ impl Ledger {
             let position = outcome.position.saturating_sub(1);
             self.compare(
                 ticket,
-                &View { items: &receipt.items, claims: &receipt.claims, round, position },
+                &Listing::new(&receipt.items, &receipt.claims, round, position),
                 heard,
                 checks,
             );
@@ -151,7 +151,7 @@ impl Ledger {
     /// Checks the list that all replicas show once every call has ended.
     pub fn finally(&mut self, list: &api::List, checks: &mut Checks) {
         let ticket = self.send(Intent::Read, NOBODY, Past { shown: self.order.position, seen: 0 });
-        self.shown(&ticket, list, Heard::Everything, checks);
+        self.shown(&ticket, &Listing::of(list), Heard::Everything, checks);
         if list.round < self.round {
             self.violated(
                 checks,

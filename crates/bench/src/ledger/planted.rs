@@ -1,5 +1,6 @@
 //! Every way to get one thing wrong in the answer to a read must bring an objection.
 
+use prost::Message;
 use trellis_api::{self as api, Verdict};
 
 use super::*;
@@ -35,18 +36,25 @@ fn list_in_use(checks: &mut Checks) -> (Ledger, Source, api::List) {
 }
 
 /// Each answer follows a right one, so that nothing which the ledger keeps of that can hide it.
-fn is_accepted(spoil: impl FnOnce(&Ledger, &mut api::List)) -> bool {
+fn are_bytes_accepted(spoil: impl FnOnce(&Ledger, api::List) -> Vec<u8>) -> bool {
     let (mut checks, mut past) = (Checks::default(), Past::NONE);
-    let (mut ledger, here, mut list) = list_in_use(&mut checks);
+    let (mut ledger, here, list) = list_in_use(&mut checks);
     past.note(1, false);
-    let mut accepts = |ledger: &mut Ledger, list: &api::List| {
+    let mut accepts = |ledger: &mut Ledger, bytes: &[u8]| {
         let read = ledger.send(Intent::Read, BOB, past);
-        ledger.shown(&read, list, Heard::Replica(here), &mut checks);
-        checks.violations.count == 0
+        let look = |listing: &Listing| ledger.shown(&read, listing, Heard::Replica(here), &mut checks);
+        Listing::with_encoded(bytes, look).is_some() && checks.violations.count == 0
     };
-    assert!(accepts(&mut ledger, &list));
-    spoil(&ledger, &mut list);
-    accepts(&mut ledger, &list)
+    assert!(accepts(&mut ledger, &list.encode_to_vec()));
+    let spoilt = spoil(&ledger, list);
+    accepts(&mut ledger, &spoilt)
+}
+
+fn is_accepted(spoil: impl FnOnce(&Ledger, &mut api::List)) -> bool {
+    are_bytes_accepted(|ledger, mut list| {
+        spoil(ledger, &mut list);
+        list.encode_to_vec()
+    })
 }
 
 fn insert(list: &mut api::List, name: String) {
@@ -84,6 +92,20 @@ fn no_wrong_bit_in_a_name_passes() {
         }
         assert!(!is_accepted(|_, list| flip(&mut list.claims[0].item, bit)), "bit {bit} of the claim");
         assert!(!is_accepted(|_, list| flip(&mut list.claims[0].shopper, bit)), "bit {bit} of its shopper");
+    }
+}
+
+#[test]
+fn no_byte_that_makes_the_list_unreadable_passes() {
+    let right = list_in_use(&mut Checks::default()).2;
+    // The ledger knows less of a list that a checkout has reached first.
+    for round in [0, 1] {
+        let right = api::List { round, ..right.clone() }.encode_to_vec();
+        for bit in 0..8 * right.len() {
+            let mut bytes = right.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(api::List::decode(&bytes[..]).is_ok() || !are_bytes_accepted(|_, _| bytes), "bit {bit}");
+        }
     }
 }
 

@@ -60,7 +60,9 @@ impl Story {
     fn reads(&mut self, session: u32, source: Source, items: &[(u32, i64)], round: u64) -> bool {
         let (ticket, list) =
             (self.ledger.send(Intent::Read, session, Past::NONE), self.list(items, &[], round, round));
-        self.accepts(|ledger, checks| ledger.shown(&ticket, &list, Heard::Replica(source), checks))
+        self.accepts(|ledger, checks| {
+            ledger.shown(&ticket, &Listing::of(&list), Heard::Replica(source), checks)
+        })
     }
 
     fn ends_with(&mut self, items: &[(u32, i64)], position: u64) -> bool {
@@ -113,7 +115,12 @@ fn a_read_that_overlaps_a_removal_may_show_the_item_and_a_later_one_may_not() {
     let (early, list) =
         (story.ledger.send(Intent::Read, BOB, Past::NONE), story.list(&[(milk, 2)], &[], 0, 0));
     story.edit(ANN, milk, 0, HERE);
-    assert!(story.accepts(|ledger, checks| ledger.shown(&early, &list, Heard::Replica(HERE), checks)));
+    assert!(story.accepts(|ledger, checks| ledger.shown(
+        &early,
+        &Listing::of(&list),
+        Heard::Replica(HERE),
+        checks
+    )));
     assert!(!story.reads(BOB, HERE, &[(milk, 2)], 0));
 }
 
@@ -160,7 +167,10 @@ fn what_a_claim_saw_must_show_wherever_its_position_does() {
             story.list(&[(milk, quantity)], claims, 0, position),
         );
         let heard = Heard::Replica(Source::UNKNOWN);
-        assert_eq!(story.accepts(|ledger, checks| ledger.shown(&ticket, &list, heard, checks)), is_right);
+        assert_eq!(
+            story.accepts(|ledger, checks| ledger.shown(&ticket, &Listing::of(&list), heard, checks)),
+            is_right
+        );
     }
 }
 
@@ -440,7 +450,12 @@ fn the_answer_to_a_repeated_claim_binds_the_sessions_reads_and_not_its_removals(
         let remove = story.ledger.send(Intent::Edit { serial, quantity: 0, replaces: true }, BOB, past);
         story.ledger.edited(&remove, THERE, Manner::default());
         let (read, old) = (story.ledger.send(Intent::Read, BOB, past), story.list(&[], &[], 0, 0));
-        assert!(!story.accepts(|ledger, checks| ledger.shown(&read, &old, Heard::Replica(THERE), checks)));
+        assert!(!story.accepts(|ledger, checks| ledger.shown(
+            &read,
+            &Listing::of(&old),
+            Heard::Replica(THERE),
+            checks
+        )));
         let left = story.list(&[(serial, 2)], &[(serial, BOB)], 0, 1);
         assert_eq!(story.accepts(|ledger, checks| ledger.finally(&left, checks)), repeated);
     }

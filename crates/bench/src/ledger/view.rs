@@ -1,9 +1,8 @@
 //! Holding a list that some answer shows against the ledger.
 
 use foldhash::HashSet;
-use trellis_api as api;
 
-use super::{Certainty, Heard, Item, Ledger, NO_ITEM, NOBODY, Source, Ticket, Trace};
+use super::{Certainty, Heard, Item, Ledger, Listing, NO_ITEM, NOBODY, Source, Ticket, Trace};
 use crate::names;
 use crate::population::Side;
 use crate::report::Violations;
@@ -33,14 +32,6 @@ pub(super) struct Dispute<'a> {
     pub is_firm: bool,
 }
 
-/// A list or a receipt.
-pub(super) struct View<'a> {
-    pub items: &'a [api::Item],
-    pub claims: &'a [api::Claim],
-    pub round: u64,
-    pub position: u64,
-}
-
 impl Item {
     /// Whether an answer to this call must show the item's last edit and nothing later.
     pub(super) fn is_fixed_for(&self, ticket: &Ticket, heard: Heard) -> bool {
@@ -58,7 +49,7 @@ impl Item {
 
 impl Ledger {
     /// Checks the list in the answer to a read or an ordered operation.
-    pub fn shown(&mut self, ticket: &Ticket, list: &api::List, heard: Heard, checks: &mut Checks) {
+    pub fn shown(&mut self, ticket: &Ticket, list: &Listing, heard: Heard, checks: &mut Checks) {
         self.is_written |= list.position > 0;
         if list.position < ticket.past.shown {
             let (shown, seen) = (list.position, ticket.past.shown);
@@ -67,16 +58,14 @@ impl Ledger {
                 format_args!("position {shown} was shown to a session that had seen {seen}"),
             );
         }
-        if !list.fields.is_empty() || !list.item_fields.is_empty() {
+        if list.has_fields {
             self.violated(checks, format_args!("it has a field, which no one put"));
         }
         // The answer to a checkout of our own says exactly what it took, so wait for that.
         if list.round > self.round && self.checkouts_under_way == 0 {
             self.turn_round(list.round);
         }
-        let view =
-            View { items: &list.items, claims: &list.claims, round: list.round, position: list.position };
-        self.compare(ticket, &view, heard, checks);
+        self.compare(ticket, list, heard, checks);
     }
 
     /// Checkouts have taken some of the items, and we do not know which.
@@ -88,10 +77,8 @@ impl Ledger {
         }
     }
 
-    pub(super) fn compare(&mut self, ticket: &Ticket, view: &View<'_>, heard: Heard, checks: &mut Checks) {
-        if !view.items.is_sorted_by(|a, b| a.name < b.name)
-            || !view.claims.is_sorted_by(|a, b| a.item < b.item)
-        {
+    pub(super) fn compare(&mut self, ticket: &Ticket, view: &Listing, heard: Heard, checks: &mut Checks) {
+        if !view.items.is_sorted_by(|a, b| a.0 < b.0) || !view.claims.is_sorted_by(|a, b| a.0 < b.0) {
             self.violated(checks, format_args!("names are repeated or out of order"));
         }
         if view.round == self.round && Source::before_the_run(self.side.region).is_heard(heard) {
@@ -99,6 +86,10 @@ impl Ledger {
         }
         checks.items_due += self.items.len() as u64;
         if view.round != self.round {
+            // Whatever its round, no list has a name that is no text.
+            if view.items.iter().any(|(name, _)| str::from_utf8(name).is_err()) {
+                self.violated(checks, format_args!("a name is not UTF-8"));
+            }
             return;
         }
         self.line_up(ticket, view, heard, checks);
@@ -158,16 +149,16 @@ impl Ledger {
     }
 
     /// Fills `checks.shown`, and objects to whatever the view has and the ledger rules out.
-    fn line_up(&self, ticket: &Ticket, view: &View<'_>, heard: Heard, checks: &mut Checks) {
+    fn line_up(&self, ticket: &Ticket, view: &Listing, heard: Heard, checks: &mut Checks) {
         checks.shown.clear();
         checks.shown.resize(self.items.len(), (0, NOBODY));
         let (learnt, position) = (self.unlearnt_below.is_none(), view.position);
         let sees_removals = learnt && self.removals.is_heard(heard) && self.dropped < ticket.sent;
-        for api::Item { name, quantity } in view.items {
+        for (name, quantity) in &view.items {
             let Some((owner, serial)) =
                 names::parse_item(self.side.household, name).filter(|_| *quantity > 0)
             else {
-                self.violated(checks, format_args!("no one added {quantity} of {name}"));
+                self.violated(checks, format_args!("no one added {quantity} of {}", name.escape_ascii()));
                 continue;
             };
             match self.is_own(owner).then(|| self.find(serial)) {
@@ -182,8 +173,8 @@ impl Ledger {
                 _ => {}
             }
         }
-        for api::Claim { item, shopper } in view.claims {
-            let Some((owner, serial)) = names::parse_item(self.side.household, item) else {
+        for (item, shopper) in &view.claims {
+            let Some((owner, serial)) = names::parse_item(self.side.household, item.as_bytes()) else {
                 self.violated(checks, format_args!("{shopper} holds {item}, which no one added"));
                 continue;
             };
@@ -201,11 +192,12 @@ impl Ledger {
     }
 
     /// Takes over the items and claims that earlier runs left.
-    fn learn(&mut self, view: &View<'_>) {
+    fn learn(&mut self, view: &Listing) {
         let Some(below) = self.unlearnt_below.take() else { return };
         let side = self.side;
-        let items = view.items.iter().map(|item| (&item.name, item.quantity, None));
-        let claims = view.claims.iter().map(|claim| (&claim.item, 0, names::parse_shopper(&claim.shopper)));
+        let items = view.items.iter().map(|&(name, quantity)| (name, quantity, None));
+        let claims =
+            view.claims.iter().map(|(item, shopper)| (item.as_bytes(), 0, names::parse_shopper(shopper)));
         for (name, quantity, holder) in items.chain(claims) {
             let parsed = names::parse_item(side.household, name);
             let Some((_, serial)) = parsed.filter(|(owner, serial)| *owner == side.owner && *serial < below)

@@ -181,9 +181,6 @@ impl Tally {
         second.ops[op as usize].record(wait);
         second.repeated += u64::from(repeated);
         match answer {
-            Answer::Shown(shown) => {
-                second.items_read += shown.list.as_ref().map_or(0, |list| list.items.len() as u64)
-            }
             Answer::Decided(decided) if op == Op::Claim => {
                 second.claims.entry(region).or_default().record(wait);
                 second.claims_won += u64::from(

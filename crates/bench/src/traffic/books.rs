@@ -11,7 +11,7 @@ use super::UnderWay;
 use super::demanded::Taken;
 use super::sources::{Credited, Sources};
 use crate::feed::Receipt;
-use crate::ledger::{Checks, Decreases, Ending, Heard, Intent, Ledger, Manner, Ticket, Trace};
+use crate::ledger::{Checks, Decreases, Ending, Heard, Intent, Ledger, Listing, Manner, Ticket, Trace};
 use crate::plan::Plan;
 use crate::population::{Population, Side};
 use crate::scene::Scene;
@@ -96,7 +96,14 @@ impl Books {
         self.sources.objections().for_each(|what| self.checks.violations.note(format_args!("{what}")));
     }
 
-    pub(super) fn enter(&mut self, plan: &Plan, finished: &Finished<UnderWay>, now: Instant) {
+    /// `listing` is that of a read's answer.
+    pub(super) fn enter(
+        &mut self,
+        plan: &Plan,
+        finished: &Finished<UnderWay>,
+        listing: Option<&Listing>,
+        now: Instant,
+    ) {
         let Finished {
             context: UnderWay { ledger: index, ticket, .. }, call, result, repeated, node, ..
         } = finished;
@@ -105,16 +112,16 @@ impl Books {
             Ok(answer) => answer,
             Err(error) => return self.failed(*index, ticket, error),
         };
-        let node = node.as_deref().expect("an answer comes from a node");
+        let node = node.as_ref().expect("an answer comes from a node");
         let (seat, source) = self.sources.of(plan, call.list(), node, now);
         let (ledger, checks) = (&mut self.ledgers[*index as usize], &mut self.checks);
-        ledger.allow_for(&plan.lost_disks, plan.region_of(Some(node)));
+        ledger.allow_for(&plan.lost_disks, self.sources.identify(plan, node).1);
         let echoes = |id: &str, token: &str| call.id() == Some(id) && !token.is_empty();
         match answer {
             Answer::Shown(shown)
-                if ticket.intent == Intent::Read && !shown.token.is_empty() && shown.list.is_some() =>
+                if ticket.intent == Intent::Read && !shown.token.is_empty() && listing.is_some() =>
             {
-                shown.list.iter().for_each(|list| ledger.shown(ticket, list, Heard::Replica(source), checks));
+                listing.iter().for_each(|list| ledger.shown(ticket, list, Heard::Replica(source), checks));
                 checks.unless_passed_on.drain(..).for_each(|what| self.sources.hold(seat, now, what));
             }
             Answer::Edited(edited) if call.is_edit() && echoes(&edited.id, &edited.token) => {

@@ -26,11 +26,12 @@ use slab::Slab;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Verdict, shard_of};
-use trellis_client::{CallExt, Finished, Pipeline, Route, Sent, Submission};
+use trellis_client::{CallExt, Finished, Options, Pipeline, Route, Sent, Submission};
 
-use crate::ledger::{Intent, Ticket};
+use crate::ledger::{Intent, Listing, Ticket};
 use crate::plan::{CALL_DEADLINE, Plan, sleep_until};
 use crate::population::Purpose;
+use crate::prefetch::prefetch;
 use crate::report::{Op, Tally, UNKNOWN_THEN_UNREACHABLE};
 use crate::scenario::Surge;
 use crate::scene::Scene;
@@ -44,6 +45,8 @@ use stranded::{Stage, Stranded};
 
 /// A thread that is behind still reads its answers after this many calls.
 const CALLS_PER_TURN: usize = 256;
+/// A session, its ledger and that one's items are each a cache miss. Each is asked for this many calls before the next.
+const CALLS_PER_MISS: usize = 2;
 /// Waking for every call and answer would cost several times as much as the calls do. The pause is part of the waits.
 const USUAL_TURN_US: u16 = 500;
 
@@ -145,6 +148,11 @@ pub async fn drive(scene: &Scene<'_>, thread: Thread) -> Result<Driven> {
     arrivals.advance();
     let (start, end) = (timing.start, timing.end - timing.start);
     let shoppers = Shoppers::new(plan, thread, rng);
+    let options = Options {
+        carrier: plan.wires.carrier(thread.part.of),
+        leaves_lists_encoded: true,
+        ..plan.recorded()
+    };
     let traffic = Traffic {
         scene,
         can_rescue: plan.scenario.can_rescue(),
@@ -152,7 +160,7 @@ pub async fn drive(scene: &Scene<'_>, thread: Thread) -> Result<Driven> {
         plan,
         start,
         end,
-        pipeline: plan.connect_by(plan.wires.carrier(thread.part.of)).await?,
+        pipeline: plan.connect_with(options).await?,
         routes: plan.routes(if plan.scenario.sessions.stay_in_region { Route::Region } else { Route::Near }),
         overlaps: crate::cast::overlaps(scene),
         session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,
@@ -204,7 +212,7 @@ impl Traffic<'_> {
             }
             let now = self.now();
             self.books.allow_for(&scene.handovers);
-            finished.drain(..).for_each(|call| self.settle(call, now));
+            self.settle_all(&mut finished, now);
             if is_over {
                 break;
             }
@@ -257,20 +265,65 @@ impl Traffic<'_> {
         }
     }
 
-    fn settle(&mut self, finished: Finished<UnderWay>, now: Duration) {
-        let Some(finished) = self.see_through(finished) else { return };
-        self.books.enter(self.plan, &finished, self.start + now);
-        self.count(&finished, now);
+    /// Each answer's ledger and session were last touched milliseconds ago, so they are asked for ahead of their use.
+    fn settle_all(&mut self, finished: &mut Vec<Finished<UnderWay>>, now: Duration) {
+        if self.can_rescue {
+            *finished =
+                std::mem::take(finished).into_iter().filter_map(|call| self.see_through(call)).collect();
+        }
+        let mut rest = &mut finished[..];
+        while let Some(call) = rest.split_off_first_mut() {
+            if let Some(Finished { context, .. }) = rest.get(2 * CALLS_PER_MISS) {
+                prefetch(self.books.ledger(context.ledger));
+                if let Caller::Session { slot, .. } = context.caller {
+                    self.shoppers.prefetch(slot);
+                }
+            }
+            if let Some(Finished { context, .. }) = rest.get(CALLS_PER_MISS) {
+                self.books.ledger(context.ledger).prefetch_items();
+            }
+            self.settle(call, now);
+        }
+        finished.clear();
+    }
+
+    fn settle(&mut self, finished: &mut Finished<UnderWay>, now: Duration) {
+        let position = self.check(finished, now);
+        self.count(finished, now);
         let UnderWay { ticket, caller, .. } = finished.context;
         match (caller, &finished.result) {
-            (Caller::Session { slot, sent }, Ok(_)) => self.shoppers.answered(slot, sent, finished, now),
+            (Caller::Session { slot, sent }, Ok(_)) => {
+                self.shoppers.answered(slot, sent, finished, position, now)
+            }
             (Caller::Session { slot, .. }, Err(error)) if error.code() == ErrorCode::SessionLost => {
                 self.shoppers.lost(slot, &ticket);
             }
             (Caller::Session { .. }, Err(_)) => {}
             (Caller::Race { number, step }, _) => {
-                self.races.ended(number, step, finished.call, finished.result.ok(), now)
+                self.races.ended(number, step, finished.call.clone(), finished.result.clone().ok(), now)
             }
+        }
+    }
+
+    /// Holds a result against its ledger. Returns the position of its list or its outcome, or else 0.
+    fn check(&mut self, finished: &Finished<UnderWay>, now: Duration) -> u64 {
+        let mut enter = |listing: Option<&Listing>| {
+            self.books.enter(self.plan, finished, listing, self.start + now);
+            let (items, position) = listing.map_or((0, 0), |list| (list.items.len(), list.position));
+            self.tally.second(finished.context.planned).items_read += items as u64;
+            position
+        };
+        match (&finished.encoded_list, &finished.result) {
+            // The ledger objects to a read without a list.
+            (Some(bytes), _) => {
+                Listing::with_encoded(bytes, |it| enter(Some(it))).unwrap_or_else(|| enter(None))
+            }
+            (None, Ok(Answer::Shown(shown))) => enter(shown.list.as_ref().map(Listing::of).as_ref()),
+            (None, Ok(Answer::Decided(decided))) => {
+                enter(None);
+                decided.outcome.as_ref().map_or(0, |outcome| outcome.position)
+            }
+            (None, _) => enter(None),
         }
     }
 

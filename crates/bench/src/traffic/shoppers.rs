@@ -20,11 +20,12 @@ use trellis_client::{CallExt, Finished, Sent, Tokens};
 use super::diary::Diary;
 use super::openings::Openings;
 use super::rescue::Answered;
-use super::{Books, Caller, Draft, UnderWay, verdict_of};
+use super::{Books, CALLS_PER_MISS, Caller, Draft, UnderWay, verdict_of};
 use crate::ledger::{Intent, Ledger, NO_ITEM, NOBODY, Past, Ticket};
 use crate::names;
 use crate::plan::Plan;
 use crate::population::MOST_QUANTITY;
+use crate::prefetch::prefetch;
 use crate::report::Op;
 use crate::threads::Thread;
 
@@ -58,6 +59,8 @@ pub struct Shoppers<'a> {
     openings: Openings<'a>,
     rng: SmallRng,
     sessions: Vec<Session>,
+    /// The slots that the next draws will give.
+    upcoming: VecDeque<u32>,
     opened: u32,
     added: VecDeque<Recent>,
     claimed: VecDeque<Recent>,
@@ -65,11 +68,22 @@ pub struct Shoppers<'a> {
 }
 
 impl<'a> Shoppers<'a> {
-    pub fn new(plan: &'a Plan, thread: Thread, rng: SmallRng) -> Self {
+    pub fn new(plan: &'a Plan, thread: Thread, mut rng: SmallRng) -> Self {
         let count = (f64::from(plan.scenario.sessions.count) * thread.share(plan)).ceil() as usize;
         let sessions = std::iter::repeat_with(Session::default).take(count).collect();
         let (added, claimed, won) = Default::default();
-        Self { plan, openings: Openings::new(plan, thread), rng, sessions, opened: 0, added, claimed, won }
+        let upcoming = (0..3 * CALLS_PER_MISS).map(|_| rng.random_range(0..count) as u32).collect();
+        Self {
+            plan,
+            openings: Openings::new(plan, thread),
+            rng,
+            sessions,
+            upcoming,
+            opened: 0,
+            added,
+            claimed,
+            won,
+        }
     }
 
     /// About how many sessions will have been opened after this long.
@@ -86,7 +100,7 @@ impl<'a> Shoppers<'a> {
         };
         let Session { number, ledger: index, past, .. } = self.sessions[slot as usize];
         let ledger = books.ledger(index);
-        let (list, shopper) = (ledger.list.to_string(), || names::shopper(number));
+        let (list, shopper) = (String::from(ledger.list.as_str()), || names::shopper(number));
         let (intent, mut call) = match op {
             Op::Read => (Intent::Read, Call::Read(ReadRequest { list, ..Default::default() })),
             Op::Edit => self.choose_edit(ledger, list),
@@ -123,7 +137,7 @@ impl<'a> Shoppers<'a> {
 
     /// A session drawn at random. One that has ended gives its place to a new one, on another list.
     fn any_session(&mut self, now: Duration, books: &mut Books) -> u32 {
-        let slot = self.rng.random_range(0..self.sessions.len());
+        let slot = self.draw_slot(books);
         let session = &mut self.sessions[slot];
         if session.ends <= now {
             let (population, side) = (&self.plan.population, self.openings.draw(&mut self.rng));
@@ -138,6 +152,21 @@ impl<'a> Shoppers<'a> {
             *session = Session { number: self.opened, ledger, ends, ..Session::default() };
         }
         slot as u32
+    }
+
+    pub fn prefetch(&self, slot: u32) {
+        prefetch(&self.sessions[slot as usize]);
+    }
+
+    fn draw_slot(&mut self, books: &Books) -> usize {
+        let drawn = self.rng.random_range(0..self.sessions.len());
+        prefetch(&self.sessions[drawn]);
+        self.upcoming.push_back(drawn as u32);
+        let ledger_of =
+            |at: usize| books.ledgers.get(self.sessions[self.upcoming[at] as usize].ledger as usize);
+        ledger_of(2 * CALLS_PER_MISS).into_iter().for_each(prefetch);
+        ledger_of(CALLS_PER_MISS).into_iter().for_each(Ledger::prefetch_items);
+        self.upcoming.pop_front().expect("one was just added") as usize
     }
 
     fn choose_edit(&mut self, ledger: &mut Ledger, list: String) -> (Intent, Call) {
@@ -216,12 +245,17 @@ impl<'a> Shoppers<'a> {
         (session.number == recent.session).then_some(session.ledger)
     }
 
-    pub(super) fn answered(&mut self, slot: u32, sent: Sent, finished: Finished<UnderWay>, now: Duration) {
-        let Finished { context: UnderWay { ticket, .. }, call, result: Ok(answer), repeated, node, .. } =
-            finished
-        else {
-            return;
-        };
+    /// Takes the answer's token. `position` is that of its list or its outcome, or else 0.
+    pub(super) fn answered(
+        &mut self,
+        slot: u32,
+        sent: Sent,
+        finished: &mut Finished<UnderWay>,
+        position: u64,
+        now: Duration,
+    ) {
+        let Finished { context: UnderWay { ticket, .. }, repeated, ref call, ref node, .. } = *finished;
+        let Ok(answer) = &mut finished.result else { return };
         let session = &mut self.sessions[slot as usize];
         if session.number != ticket.session {
             return;
@@ -233,18 +267,18 @@ impl<'a> Shoppers<'a> {
             }
             Intent::Claim { serial } => {
                 remember(&mut self.claimed, recent(serial));
-                if verdict_of(&answer) == Some(Verdict::Won) {
+                if verdict_of(answer) == Some(Verdict::Won) {
                     remember(&mut self.won, recent(serial));
                 }
             }
             _ => {}
         }
-        let (token, position) = match answer {
-            Answer::Edited(edited) => (edited.token, None),
-            Answer::Shown(shown) => (shown.token, shown.list.map(|list| list.position)),
-            Answer::Decided(decided) => (decided.token, decided.outcome.map(|outcome| outcome.position)),
+        let token = std::mem::take(match answer {
+            Answer::Edited(edited) => &mut edited.token,
+            Answer::Shown(shown) => &mut shown.token,
+            Answer::Decided(decided) => &mut decided.token,
             _ => return,
-        };
+        });
         if self.plan.scenario.has_faults() {
             let diary = session.diary.get_or_insert_default();
             self.plan
@@ -252,13 +286,16 @@ impl<'a> Shoppers<'a> {
                 .into_iter()
                 .for_each(|region| diary.note_answer(region, now));
             if call.is_edit() && self.plan.scenario.can_rescue() {
-                diary.note_edit(session.tokens.send().1, Answered { edit: call, token: token.clone() });
+                diary.note_edit(
+                    session.tokens.send().1,
+                    Answered { edit: call.clone(), token: token.clone() },
+                );
             } else if call.is_ordered() && !repeated {
                 diary.note_agreed(sent);
             }
         }
         session.tokens.answered(sent, token);
-        session.past.note(position.unwrap_or_default(), repeated);
+        session.past.note(position, repeated);
     }
 
     /// `None` if the session has ended since, or has had no answer.

@@ -4,6 +4,7 @@
 //! handover is noticed late, the last moments' edits and objections are kept, to be taken back if need be.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -40,6 +41,8 @@ pub struct Sources {
     pub shards_can_move: bool,
     shards: u32,
     nodes: HashMap<String, Node>,
+    /// The member that answered last, which is nearly always the next too. Comparing its address is cheaper than its names.
+    latest: Option<(Arc<Member>, Node, Option<Region>)>,
     /// The seats that have changed hands. An heir has the time from which it answers for itself.
     changed: HashMap<Seat, Option<Instant>>,
     pub handovers_known: usize,
@@ -64,9 +67,21 @@ impl Sources {
     }
 
     /// The seat and the source of an answer that this node has just given.
-    pub fn of(&mut self, plan: &Plan, list: &str, member: &Member, now: Instant) -> (Seat, Source) {
-        let seat = Seat { shard: shard_of(list, self.shards) as usize, node: self.node(&member.name) };
-        (seat, plan.region_of(Some(member)).map_or(Source::UNKNOWN, |region| self.source(seat, region, now)))
+    pub fn of(&mut self, plan: &Plan, list: &str, member: &Arc<Member>, now: Instant) -> (Seat, Source) {
+        let (node, region) = self.identify(plan, member);
+        let seat = Seat { shard: shard_of(list, self.shards) as usize, node };
+        (seat, region.map_or(Source::UNKNOWN, |region| self.source(seat, region, now)))
+    }
+
+    pub fn identify(&mut self, plan: &Plan, member: &Arc<Member>) -> (Node, Option<Region>) {
+        if let Some((latest, node, region)) = &self.latest
+            && Arc::ptr_eq(latest, member)
+        {
+            return (*node, *region);
+        }
+        let (node, region) = (self.node(&member.name), plan.region_of(Some(member)));
+        self.latest = Some((member.clone(), node, region));
+        (node, region)
     }
 
     fn source(&self, seat: Seat, region: Region, now: Instant) -> Source {

@@ -37,9 +37,7 @@ impl Traffic<'_> {
     pub(super) fn see_through(&mut self, mut finished: Finished<UnderWay>) -> Option<Finished<UnderWay>> {
         let is_stranded = |error: &Error| error.last().code() == ErrorCode::SessionUnreachable;
         match finished.context.stage {
-            Stage::First if self.can_rescue && finished.result.as_ref().is_err_and(is_stranded) => {
-                self.begin_rescue(finished)
-            }
+            Stage::First if finished.result.as_ref().is_err_and(is_stranded) => self.begin_rescue(finished),
             Stage::First => Some(finished),
             Stage::Copy { rescue, number } => {
                 self.stranded[rescue].rescue.copy_ended(number, finished.result);
