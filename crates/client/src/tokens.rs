@@ -13,7 +13,7 @@ const COMPARED_WITH: usize = 8;
 #[derive(Clone, Debug, Default)]
 pub struct Tokens {
     /// In the order of their marks.
-    held: SmallVec<[(Sent, Box<str>); 1]>,
+    held: SmallVec<[(Sent, String); 1]>,
     latest: Sent,
 }
 
@@ -35,17 +35,24 @@ impl Tokens {
     }
 
     /// Takes an answer's token, or several joined by commas.
-    pub fn answered(&mut self, sent: Sent, token: impl Into<Box<str>>) {
-        let token = token.into();
+    pub fn answered(&mut self, sent: Sent, token: impl AsRef<str>) {
+        let token = token.as_ref();
         if token.is_empty() {
             return;
         }
-        self.drop_sent(sent);
-        if token.contains(',') {
-            token.split(',').filter(|part| !part.is_empty()).for_each(|part| self.hold(part.into()));
-        } else {
-            self.hold(token);
+        // The usual case keeps its memory. Among millions of sessions, each block that is freed or taken is a cache miss.
+        if let [(mark, held)] = &mut self.held[..]
+            && *mark <= sent
+            && !token.contains(',')
+        {
+            self.latest.0 += 1;
+            *mark = self.latest;
+            held.clear();
+            held.reserve_exact(token.len());
+            return held.push_str(token);
         }
+        self.drop_sent(sent);
+        token.split(',').filter(|part| !part.is_empty()).for_each(|part| self.hold(part));
     }
 
     /// Adds a token from elsewhere, which covers none of ours.
@@ -55,6 +62,12 @@ impl Tokens {
 
     pub fn clear(&mut self) {
         self.held.clear();
+    }
+
+    /// The newest of them, which is usually the only one.
+    #[doc(hidden)]
+    pub fn newest(&self) -> &str {
+        self.held.last().map_or("", |(_, token)| token)
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -99,10 +112,10 @@ impl Tokens {
         self.held.retain(|(_, token)| !goes(token));
     }
 
-    fn hold(&mut self, token: Box<str>) {
+    fn hold(&mut self, token: &str) {
         if !self.held.iter().rev().take(COMPARED_WITH).any(|(_, held)| *held == token) {
             self.latest.0 += 1;
-            self.held.push((self.latest, token));
+            self.held.push((self.latest, token.into()));
         }
     }
 }
