@@ -271,23 +271,25 @@ impl Traffic<'_> {
             *finished =
                 std::mem::take(finished).into_iter().filter_map(|call| self.see_through(call)).collect();
         }
-        let mut rest = &mut finished[..];
-        while let Some(call) = rest.split_off_first_mut() {
-            if let Some(Finished { context, .. }) = rest.get(2 * CALLS_PER_MISS) {
+        for (at, call) in finished.iter().enumerate() {
+            if let Some(Finished { context, .. }) = finished.get(at + 2 * CALLS_PER_MISS) {
                 prefetch(self.books.ledger(context.ledger));
                 if let Caller::Session { slot, .. } = context.caller {
                     self.shoppers.prefetch(slot);
                 }
             }
-            if let Some(Finished { context, .. }) = rest.get(CALLS_PER_MISS) {
+            if let Some(Finished { context, .. }) = finished.get(at + CALLS_PER_MISS) {
                 self.books.ledger(context.ledger).prefetch_items();
+                if let Caller::Session { slot, .. } = context.caller {
+                    self.shoppers.prefetch_token(slot);
+                }
             }
             self.settle(call, now);
         }
         finished.clear();
     }
 
-    fn settle(&mut self, finished: &mut Finished<UnderWay>, now: Duration) {
+    fn settle(&mut self, finished: &Finished<UnderWay>, now: Duration) {
         let position = self.check(finished, now);
         self.count(finished, now);
         let UnderWay { ticket, caller, .. } = finished.context;

@@ -158,6 +158,11 @@ impl<'a> Shoppers<'a> {
         prefetch(&self.sessions[slot as usize]);
     }
 
+    /// Once the session itself has arrived.
+    pub fn prefetch_token(&self, slot: u32) {
+        prefetch(self.sessions[slot as usize].tokens.newest());
+    }
+
     fn draw_slot(&mut self, books: &Books) -> usize {
         let drawn = self.rng.random_range(0..self.sessions.len());
         prefetch(&self.sessions[drawn]);
@@ -166,6 +171,7 @@ impl<'a> Shoppers<'a> {
             |at: usize| books.ledgers.get(self.sessions[self.upcoming[at] as usize].ledger as usize);
         ledger_of(2 * CALLS_PER_MISS).into_iter().for_each(prefetch);
         ledger_of(CALLS_PER_MISS).into_iter().for_each(Ledger::prefetch_items);
+        self.prefetch_token(self.upcoming[2 * CALLS_PER_MISS]);
         self.upcoming.pop_front().expect("one was just added") as usize
     }
 
@@ -245,17 +251,17 @@ impl<'a> Shoppers<'a> {
         (session.number == recent.session).then_some(session.ledger)
     }
 
-    /// Takes the answer's token. `position` is that of its list or its outcome, or else 0.
+    /// `position` is that of its list or its outcome, or else 0.
     pub(super) fn answered(
         &mut self,
         slot: u32,
         sent: Sent,
-        finished: &mut Finished<UnderWay>,
+        finished: &Finished<UnderWay>,
         position: u64,
         now: Duration,
     ) {
         let Finished { context: UnderWay { ticket, .. }, repeated, ref call, ref node, .. } = *finished;
-        let Ok(answer) = &mut finished.result else { return };
+        let Ok(answer) = &finished.result else { return };
         let session = &mut self.sessions[slot as usize];
         if session.number != ticket.session {
             return;
@@ -273,12 +279,12 @@ impl<'a> Shoppers<'a> {
             }
             _ => {}
         }
-        let token = std::mem::take(match answer {
-            Answer::Edited(edited) => &mut edited.token,
-            Answer::Shown(shown) => &mut shown.token,
-            Answer::Decided(decided) => &mut decided.token,
+        let token = match answer {
+            Answer::Edited(edited) => &edited.token,
+            Answer::Shown(shown) => &shown.token,
+            Answer::Decided(decided) => &decided.token,
             _ => return,
-        });
+        };
         if self.plan.scenario.has_faults() {
             let diary = session.diary.get_or_insert_default();
             self.plan
