@@ -14,9 +14,12 @@ pub enum Purpose {
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
-    if length > 0 {
-        for offset in (0..length - 1).step_by(CACHE_LINE).chain([length - 1]) {
-            branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
-        }
+    let Some(last) = length.checked_sub(1) else { return };
+    // A chain of iterators would take more instructions than the requests do.
+    let mut offset = 0;
+    while offset < last {
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+        offset += CACHE_LINE;
     }
+    branches::prefetch_read_data::<u8, 0>(start.wrapping_add(last));
 }

@@ -127,24 +127,30 @@ impl<'a> Reader<'a> {
         Ok(byte)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self) -> Result<u64, Malformed> {
-        let first = self.byte()?;
-        if first < 0x80 {
-            return Ok(first.into());
-        }
-        let mut number = u64::from(first & 0x7f);
-        for shift in (7..64).step_by(7) {
-            let byte = self.byte()?;
-            number |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(number);
+        match *self.0 {
+            [first @ ..0x80, ref rest @ ..] => {
+                self.0 = rest;
+                Ok(first.into())
+            }
+            [low, high @ ..0x80, ref rest @ ..] => {
+                self.0 = rest;
+                Ok(u64::from(low & 0x7f) | u64::from(high) << 7)
+            }
+            [low, middle, high @ ..0x80, ref rest @ ..] => {
+                self.0 = rest;
+                Ok(u64::from(low & 0x7f) | u64::from(middle & 0x7f) << 7 | u64::from(high) << 14)
+            }
+            _ => {
+                let (number, length) = long_number(self.0).ok_or(Malformed)?;
+                self.0 = self.0.get(length..).unwrap_or_default();
+                Ok(number)
             }
         }
-        Err(Malformed)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn signed(&mut self) -> Result<i64, Malformed> {
         self.number().map(|number| (number >> 1) as i64 ^ -((number & 1) as i64))
     }
@@ -177,7 +183,7 @@ impl<'a> Reader<'a> {
         Err(Malformed)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number_up_to(&mut self, most: u64) -> Result<u64, Malformed> {
         self.number().and_then(|number| if number <= most { Ok(number) } else { Err(Malformed) })
     }
@@ -203,7 +209,7 @@ impl<'a> Reader<'a> {
         Ok(seen)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn sized(&mut self) -> Result<&'a [u8], Malformed> {
         self.number().and_then(|length| self.take(length))
     }
@@ -219,6 +225,32 @@ impl<'a> Reader<'a> {
     pub fn text(&mut self) -> Result<&'a str, Malformed> {
         std::str::from_utf8(self.sized()?).map_err(|_| Malformed)
     }
+}
+
+/// The varint at the front, and its length. Every row has a time of six bytes, so it is read as one word.
+#[inline]
+fn long_number(bytes: &[u8]) -> Option<(u64, usize)> {
+    const MORE: u64 = 0x8080_8080_8080_8080;
+    if let Some(word) = bytes.first_chunk().map(|it| u64::from_le_bytes(*it))
+        && let ends @ 1.. = !word & MORE
+    {
+        let bits = word & (ends ^ (ends - 1)) & !MORE;
+        let bits = bits & 0x007f_007f_007f_007f | (bits & 0x7f00_7f00_7f00_7f00) >> 1;
+        let bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x3fff_0000_3fff_0000) >> 2;
+        return Some((bits & 0x0fff_ffff | bits >> 32 << 28, ends.trailing_zeros() as usize / 8 + 1));
+    }
+    number_by_bytes(bytes)
+}
+
+fn number_by_bytes(bytes: &[u8]) -> Option<(u64, usize)> {
+    let mut number = 0;
+    for (at, byte) in bytes.iter().take(10).enumerate() {
+        number |= u64::from(byte & 0x7f) << (7 * at);
+        if *byte < 0x80 {
+            return Some((number, at + 1));
+        }
+    }
+    None
 }
 
 #[inline]
@@ -259,5 +291,16 @@ impl Origins<'_> {
 
     pub fn read_seen(self, reader: &mut Reader) -> Result<Seen, Malformed> {
         (0..reader.number()?).map(|_| self.read_dot(reader)).collect()
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_number_is_read_alike_by_words_and_by_bytes(mut bytes: Vec<u8>, continued in 0..12usize) {
+        bytes.iter_mut().take(continued).for_each(|byte| *byte |= 0x80);
+        let mut reader = Reader(&bytes);
+        let read = reader.number().ok().map(|number| (number, bytes.len() - reader.0.len()));
+        assert_eq!(read, number_by_bytes(&bytes));
     }
 }

@@ -233,6 +233,18 @@ impl Items {
                 of_adds.push((id, role.max(Role::Followed)));
             }
         }
+        let is_named = |id| of_takers.iter().any(|it| it.0 == id);
+        let spans = if takes { self.spans_of(terms, item, pile, takers, is_named) } else { Vec::new() };
+        let unnamed = self.unnamed_of(terms, item);
+        if of_takers.is_empty()
+            && spans.is_empty()
+            && unnamed.is_empty()
+            && ahead.is_empty()
+            && terms.batch == 0
+        {
+            let of_takers = takes.then(|| NewBinding::of_vector(&saw));
+            return Bound { of_adds: NewBinding::of_vector(&Seen::NONE), of_takers, with_own: None, clock };
+        }
         let [add_order, order] =
             [(&mut of_adds, false), (&mut of_takers, may_void)].map(|(names, may_void)| {
                 names.sort_unstable();
@@ -248,9 +260,6 @@ impl Items {
                 let clock = if held > followed { token.clock } else { 0 };
                 Order { awaited, followed, held, clock, last_day, is_void: false }
             });
-        let is_named = |id| of_takers.iter().any(|it| it.0 == id);
-        let spans = if takes { self.spans_of(terms, item, pile, takers, is_named) } else { Vec::new() };
-        let unnamed = self.unnamed_of(terms, item);
         let binding = |own: Option<EditId>| {
             let (names, awaits) =
                 (of_takers.iter().map(|it| it.0).chain(own), ahead.iter().filter(Dot::is_edit));

@@ -21,15 +21,16 @@ impl Items {
             return false;
         }
         let is_due = |row: &Packed| !agreed.has(row.dot) && span.merged.has(row.dot);
-        let mut difference = 0u64;
+        let (mut theirs, mut own) = (0, 0);
         _ = for_each_item(items, span, |_, rows| {
-            difference = difference.wrapping_add(sum_of_dots(rows.filter(is_due)));
+            rows.filter(is_due).for_each(add_dots(&mut theirs));
             Ok(())
         });
         self.piles.visit(self.context(), Some(agreed), |_, pile| {
-            difference = difference.wrapping_sub(sum_of_dots(pile.beyond(agreed).filter(is_due)));
+            let mut add = add_dots(&mut own);
+            pile.for_each_beyond(agreed, |row| Some(row).filter(is_due).into_iter().for_each(&mut add));
         });
-        difference != 0
+        theirs != own
     }
 
     /// Puts the delta's rows in place of those that `merged` has for its dots. Later rows go in again behind them.
@@ -52,8 +53,12 @@ impl Items {
 }
 
 /// Each dot counts once, since what is [carried](super::carry) of a row depends on the turn. A dot's rows lie together.
-fn sum_of_dots<'a>(rows: impl Iterator<Item = Packed<'a>>) -> u64 {
+#[inline]
+fn add_dots(sum: &mut u64) -> impl FnMut(Packed) {
     let mut last = None;
-    let dots = rows.map(|row| row.dot).filter(|dot| last.replace(*dot) != Some(*dot));
-    dots.map(|dot| xxh3_64_with_seed(&dot.number.to_le_bytes(), dot.origin.0)).fold(0, u64::wrapping_add)
+    move |Packed { dot, .. }| {
+        if last.replace(dot) != Some(dot) {
+            *sum = sum.wrapping_add(xxh3_64_with_seed(&dot.number.to_le_bytes(), dot.origin.0));
+        }
+    }
 }

@@ -120,6 +120,13 @@ impl Forgotten {
         }
     }
 
+    /// Whether it stands in for that edit. An id from its [`end`](Self::end) on needs no look at its memory.
+    #[inline]
+    pub fn knows(&self, end: u64, id: EditId, age: Age) -> bool {
+        debug_assert!(age.millis() < Some(end) || self.recall(id, age) == Memory::New);
+        age.millis() < Some(end) && self.recall(id, age) != Memory::New
+    }
+
     /// Whether the row has come after its edit was forgotten. It may have text that was erased.
     #[inline]
     pub fn is_late_copy(&self, row: &Row) -> bool {

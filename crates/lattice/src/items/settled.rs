@@ -1,6 +1,9 @@
 //! What checkouts and collections have left behind. Only steps of `agreed` change it, so every replica has the same.
 
+use std::ops::{Deref, DerefMut};
+
 use super::forgotten::Forgotten;
+use crate::points::Points;
 use crate::wire::{Origins, Put, Reader};
 use crate::{Dot, Malformed, Seen};
 
@@ -25,7 +28,7 @@ pub(super) struct Settled {
 }
 
 /// What the last collection had to leave. It only says when another is worth making.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Left {
     /// The standing rows that it passed, and those of them that a checkout has taken since.
     pub standing: u32,
@@ -42,6 +45,79 @@ pub(super) struct Left {
     pub last_day_of_resends: Option<u64>,
     /// The retired origins that no row has any more.
     pub idle_origins: u32,
+}
+
+/// What is settled, with an outline of it. That spares an edit the waits for three more blocks of cold memory.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Settlement {
+    whole: Option<Box<Settled>>,
+    /// Whatever may change the whole drops it, and the next edit makes it again.
+    outline: Option<Outline>,
+}
+
+/// All that the common edit needs to know of what is settled.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Outline {
+    /// See [`Forgotten::end`].
+    pub ids_end: u64,
+    pub heap_bytes: u32,
+    pub bought_rows: u32,
+    pub has_young_id: bool,
+    /// For a seal, or for masks.
+    pub needs_another_pass: bool,
+    pub is_erasing: bool,
+    pub has_seal: bool,
+    /// No mask, sum or checkout can bear on an edit that has a new dot and a new id.
+    pub is_plain: bool,
+}
+
+impl Outline {
+    #[cold]
+    fn of(whole: &Option<Box<Settled>>, seen: &Points) -> Self {
+        let settled @ &Settled { has_seal, is_erasing, ref left, .. } = Settled::or_nothing(whole);
+        Self {
+            ids_end: settled.forgotten.end(),
+            heap_bytes: whole.as_ref().map_or(0, |it| it.heap_bytes().try_into().unwrap_or(u32::MAX)),
+            bought_rows: left.bought,
+            has_young_id: left.young_id.is_some(),
+            needs_another_pass: left.sealed_in.is_some() || settled.keeps_masks(),
+            is_erasing,
+            has_seal,
+            is_plain: !has_seal && !is_erasing && seen.merged.covers(&settled.bought),
+        }
+    }
+}
+
+impl Settlement {
+    pub fn new(whole: Option<Box<Settled>>, seen: &Points) -> Self {
+        Self { outline: Some(Outline::of(&whole, seen)), whole }
+    }
+
+    #[inline]
+    pub fn outline(&self, seen: &Points) -> Outline {
+        self.outline.unwrap_or_else(|| Outline::of(&self.whole, seen))
+    }
+
+    #[inline]
+    pub fn refresh(&mut self, seen: &Points) -> Outline {
+        *self.outline.get_or_insert_with(|| Outline::of(&self.whole, seen))
+    }
+}
+
+impl Deref for Settlement {
+    type Target = Option<Box<Settled>>;
+
+    #[inline]
+    fn deref(&self) -> &Self::Target {
+        &self.whole
+    }
+}
+
+impl DerefMut for Settlement {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.outline = None;
+        &mut self.whole
+    }
 }
 
 impl Settled {

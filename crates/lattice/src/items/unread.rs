@@ -123,7 +123,7 @@ impl Items {
         let (pile, saw) = (self.pile_to_bind(item), self.saw_of(terms, item));
         // A sum's rows have the dots of some edits, and the amounts of others.
         let has_seen = |dot: Dot| saw.iter().any(|it| self.retired.reach(it, dot.origin) >= dot.number);
-        if self.settled().has_seal
+        if self.outline().has_seal
             && !pile.count(Point::Merged).seals().all(|seal| seal.binding.saw().all(has_seen))
         {
             return None;

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::{Body, Verdict};
-use crate::wire::{Few, Put, Reader};
+use crate::wire::{ASCII_MORE, Few, Put, Reader};
 use crate::{Malformed, prefetch};
 
 #[derive(Clone, Copy)]
@@ -81,7 +81,13 @@ pub(crate) fn compare(mut left: &[u8], mut right: &[u8]) -> Ordering {
 pub(super) fn find<'a>(leaf: &'a [u8], name: &[u8]) -> (Range<usize>, Option<&'a [u8]>) {
     // Each row's place depends on the row before, so a walk over a cold leaf would wait once for every row.
     prefetch(leaf);
-    let (mut rows, mut start) = (Rows(leaf), 0);
+    find_at_hand(leaf, name)
+}
+
+#[inline]
+fn find_at_hand<'a>(leaf: &'a [u8], name: &[u8]) -> (Range<usize>, Option<&'a [u8]>) {
+    let mut start = skip_lower(leaf, name);
+    let mut rows = Rows(&leaf[start..]);
     while let Some(row) = rows.next() {
         let end = leaf.len() - rows.0.len();
         match compare(row.name, name) {
@@ -91,6 +97,50 @@ pub(super) fn find<'a>(leaf: &'a [u8], name: &[u8]) -> (Range<usize>, Option<&'a
         }
     }
     (start..start, None)
+}
+
+/// Passes the first rows, as far as their sizes are short and the first eight bytes of their names are lower.
+#[inline]
+fn skip_lower(leaf: &[u8], name: &[u8]) -> usize {
+    let padded =
+        || name.iter().enumerate().fold(0, |word, (at, byte)| word | u64::from(*byte) << (56 - 8 * at));
+    let (wanted, mut start) = (name.first_chunk().map_or_else(padded, |it| u64::from_be_bytes(*it)), 0);
+    while let Some(&[size @ 1..ASCII_MORE, ref word @ ..]) =
+        leaf.get(start..).and_then(<[u8]>::first_chunk::<9>)
+    {
+        let (unused_bits, sizes) = (8 * 8u8.saturating_sub(size), start + 1 + usize::from(size));
+        if u64::from_be_bytes(*word) >> unused_bits << unused_bits >= wanted {
+            break;
+        }
+        let Some(&[low, high]) = leaf.get(sizes..).and_then(<[u8]>::first_chunk) else { break };
+        // Without a branch, since about half of the bodies take two bytes for their size.
+        let more = usize::from(low >> 6);
+        let high = usize::from(high) & more.wrapping_neg();
+        if high >= usize::from(ASCII_MORE) {
+            break;
+        }
+        start = sizes + 1 + more + (usize::from(low & (ASCII_MORE - 1)) | high << 6);
+    }
+    start
+}
+
+/// See [`Table::append`](super::Table::append). Whoever merges edits has asked for the leaf's memory.
+#[inline]
+pub(super) fn append(
+    leaf: &mut Vec<u8>,
+    name: &[u8],
+    back: &[u8],
+    write_front: impl FnOnce(&[u8], &mut Few) -> Option<usize>,
+) -> Option<()> {
+    let ((place, old), mut front) = (find_at_hand(leaf, name), Few::default());
+    let replaced = write_front(old.unwrap_or_default(), &mut front)?;
+    match old.map(<[u8]>::len) {
+        Some(old) => extend_body(leaf, place.end - old..place.end, replaced, (&front, back)),
+        None => {
+            splice(leaf, place, &[&size(name.len()), name, &size(front.len() + back.len()), &front, back])
+        }
+    };
+    Some(())
 }
 
 /// Returns by how many bytes the leaf grew, if it was written to.
@@ -114,26 +164,48 @@ pub(super) fn update(
     }
 }
 
-/// Like [`update`], for every row in turn.
+/// Like [`update`], for every row in turn. Rows close up as it goes, so each byte moves once unless some row grows.
 pub(super) fn sweep(leaf: &mut Vec<u8>, decide: &mut impl FnMut(Row, &mut Body) -> Verdict) -> Option<isize> {
     prefetch(&leaf[..]);
-    let (mut start, mut grown, mut body) = (0, None, Body::new());
+    let (old_len, mut is_written, mut body) = (leaf.len(), false, Body::new());
+    // All before `done` is final. What lies between `kept` and `start` has yet to move there.
+    let (mut done, mut kept, mut start) = (0, 0, 0);
     loop {
         let mut rows = Rows(&leaf[start..]);
-        let Some(row) = rows.next() else { return grown };
-        let (after, end) = (rows.0.len(), leaf.len() - rows.0.len());
-        let old_body = end - row.body.len()..end;
+        let Some(row) = rows.next() else { break };
+        let (head, mut end) = (row.head.len(), leaf.len() - rows.0.len());
         body.clear();
-        match decide(row, &mut body) {
-            Verdict::Keep => {}
-            Verdict::Write => *grown.get_or_insert(0) += replace_body(leaf, old_body, &body),
-            Verdict::Extend { front, replaced } => {
-                *grown.get_or_insert(0) += extend_body(leaf, old_body, replaced, body.split_at(front))
+        let is_deleted = match decide(row, &mut body) {
+            Verdict::Keep => {
+                start = end;
+                continue;
             }
-            Verdict::Delete => *grown.get_or_insert(0) += splice(leaf, start..end, &[]),
+            Verdict::Write => false,
+            Verdict::Extend { front, replaced } => {
+                body.insert_from_slice(front, &row.body[replaced..]);
+                false
+            }
+            Verdict::Delete => true,
+        };
+        let moved = kept..if is_deleted { start } else { start + head };
+        if done != kept {
+            leaf.copy_within(moved.clone(), done);
         }
-        start = leaf.len() - after;
+        done += moved.len();
+        if !is_deleted {
+            let size = size(body.len());
+            if done + size.len() + body.len() > end {
+                end = end.wrapping_add_signed(splice(leaf, done..end, &[&size, &body]));
+            } else {
+                leaf[done..][..size.len()].copy_from_slice(&size);
+                leaf[done + size.len()..][..body.len()].copy_from_slice(&body);
+            }
+            done += size.len() + body.len();
+        }
+        (is_written, kept, start) = (true, end, end);
     }
+    splice(leaf, done..kept, &[]);
+    is_written.then_some(leaf.len() as isize - old_len as isize)
 }
 
 #[inline(always)]
@@ -152,6 +224,7 @@ fn replace_body(leaf: &mut Vec<u8>, old: Range<usize>, body: &[u8]) -> isize {
     splice(leaf, start..old.end, &[&size(body.len()), body])
 }
 
+#[inline]
 fn extend_body(
     leaf: &mut Vec<u8>,
     old: Range<usize>,
@@ -160,7 +233,13 @@ fn extend_body(
 ) -> isize {
     let (start, new_size) =
         (old.start - size(old.len()).len(), size(old.len() - replaced + front.len() + back.len()));
-    splice(leaf, old.end..old.end, &[back]) + splice(leaf, start..old.start + replaced, &[&new_size, front])
+    let (grown, place) = (splice(leaf, old.end..old.end, &[back]), start..old.start + replaced);
+    if place.len() != new_size.len() + front.len() {
+        return grown + splice(leaf, place, &[&new_size, front]);
+    }
+    // These are three or four bytes.
+    leaf[place].iter_mut().zip(new_size.iter().chain(front)).for_each(|(old, new)| *old = *new);
+    grown
 }
 
 /// Millions of leaves are in memory at once, so they have little room to spare. An allocator has four sizes to each

@@ -9,6 +9,7 @@ mod leaf;
 
 use smallvec::SmallVec;
 
+use crate::wire::Few;
 use crate::{Seen, prefetch};
 pub(crate) use leaf::{Row, Rows, compare, put_row};
 
@@ -138,6 +139,22 @@ impl Table {
         if let Some(grown) = self.root.update(name, stamp.news, decide) {
             self.mend_root(grown, stamp.all);
         }
+    }
+
+    /// Appends `back` to a row's body, which may be new and so empty. `write_front` is shown that body, and says how many
+    /// of its first bytes are to be replaced by what it wrote. False if it does not, or if the table would not be flat.
+    #[inline]
+    pub fn append(
+        &mut self,
+        name: &[u8],
+        back: &[u8],
+        write_front: impl FnOnce(&[u8], &mut Few) -> Option<usize>,
+    ) -> bool {
+        let Node::Leaf(leaf) = &mut self.root else { return false };
+        let stays_flat = leaf.len() + name.len() + back.len() + size_of::<Few>() <= FLAT_BYTES;
+        let is_appended = stays_flat && leaf::append(leaf, name, back, write_front).is_some();
+        self.bytes = leaf.len();
+        is_appended
     }
 
     /// Shows `decide` the rows in order. With `since`, it may skip those that are not newer.

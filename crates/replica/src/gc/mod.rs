@@ -210,7 +210,7 @@ impl<O: Object> Visit<'_, O> {
     fn consider_settling(&mut self) {
         // The edits that a long churn leaves over would make its next claim the dearest of all.
         let (unagreed, limit) = (self.slot.object.unagreed_edits(), self.cx.settings.limits.unagreed_edits);
-        let is_churning = || self.slot.object.garbage() == Garbage::Much;
+        let is_churning = || self.slot.object.has_much_garbage();
         // Only an entry takes the text out of a late copy of an erased edit.
         let has_late_copies = || self.slot.head.erased > 0 && unagreed > 0 && self.slot.object.is_erasing();
         let needs_mending = self.slot.object.needs_mending() && self.may_mend();
@@ -244,7 +244,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn list_if_untidy(&mut self) {
-        if !self.slot.listed_untidy && self.slot.object.garbage() == Garbage::Much {
+        if !self.slot.listed_untidy && self.slot.object.has_much_garbage() {
             self.slot.listed_untidy = self.replica.untidy.insert(&self.slot.key);
         }
         if !self.slot.listed_crowded

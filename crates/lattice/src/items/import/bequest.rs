@@ -20,6 +20,9 @@ const END_DIGITS: usize = 16;
 impl Items {
     /// What the rows that are `chosen` bequeath, in an order that is the same at every replica.
     pub(in crate::items) fn bequests(&self, chosen: impl Fn(&Row) -> bool) -> Vec<Forgotten> {
+        if !self.piles.may_have_own_fields() {
+            return Vec::new();
+        }
         let pile = self.piles.get(self.context(), OWN_FIELDS);
         let mut rows = Vec::from_iter(pile.rows().filter(|it| is_bequest(it) && chosen(it)));
         rows.sort_by_key(|row| row.dot);
@@ -28,6 +31,9 @@ impl Items {
 
     /// [`Forgotten::recall`], with the bequests that no collection has taken in.
     pub(in crate::items) fn recall_with_bequests(&self, id: EditId, age: Age) -> Memory {
+        if age.millis() >= Some(self.outline().ids_end) && !self.piles.may_have_own_fields() {
+            return Memory::New;
+        }
         let may_have =
             |row: &Row| age.millis().zip(split(row.text)).is_none_or(|(millis, (end, _))| millis < end);
         let (own, bequests) = (&self.settled().forgotten, self.bequests(may_have));
