@@ -17,6 +17,7 @@ use crate::disk::record::Record;
 use crate::gc::Untidy;
 use crate::gc::stability::Stability;
 use crate::host::context::Context;
+use crate::host::outbox::Outbox;
 use crate::membership::lives::Lives;
 use crate::membership::tenancy::Tenancy;
 use crate::message::Message;
@@ -158,8 +159,17 @@ impl Replica {
     }
 
     pub fn write(&mut self, cx: &mut Context, record: &Record) {
+        self.write_by(cx, |outbox, shard, generation| outbox.write(shard, generation, record));
+    }
+
+    pub fn write_change(&mut self, cx: &mut Context, encoded: &[u8]) {
+        self.write_by(cx, |outbox, shard, generation| outbox.write_change(shard, generation, encoded));
+    }
+
+    #[inline]
+    fn write_by(&mut self, cx: &mut Context, write: impl FnOnce(&mut Outbox, ShardId, u64) -> usize) {
         self.open_generation(cx);
-        let bytes = cx.outbox.write(self.id, self.checkpoints.generation, record);
+        let bytes = write(&mut cx.outbox, self.id, self.checkpoints.generation);
         self.checkpoints.note_bytes(bytes);
         self.checkpoints.note_write(cx.outbox.newest());
     }

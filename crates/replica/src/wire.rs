@@ -79,10 +79,17 @@ pub fn decode_front<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [
 
 /// Appends one piece, and returns where it starts.
 pub fn append_piece(out: &mut Vec<u8>, shard: ShardId, body: &impl Serialize) -> usize {
+    append_piece_with(out, shard, body, &[])
+}
+
+/// The same for a body whose `rest` is encoded already.
+#[inline]
+pub fn append_piece_with(out: &mut Vec<u8>, shard: ShardId, front: &impl Serialize, rest: &[u8]) -> usize {
     let start = out.len();
     out.extend_from_slice(&[0; 4]);
     out.extend_from_slice(&u16::try_from(shard.0).expect("at most 65,536 shards").to_le_bytes());
-    append(out, body);
+    append(out, front);
+    out.extend_from_slice(rest);
     let length = (out.len() - start - HEADER) as u32;
     out[start..start + 4].copy_from_slice(&length.to_le_bytes());
     start
@@ -90,6 +97,15 @@ pub fn append_piece(out: &mut Vec<u8>, shard: ShardId, body: &impl Serialize) ->
 
 pub fn body(piece: &[u8]) -> &[u8] {
     &piece[HEADER..]
+}
+
+/// The first byte of a message that is a change, and of a record that is one. The same bytes follow in both.
+pub const CHANGE_TAG: u8 = 0;
+
+/// The encoded change in a piece whose message is one.
+pub fn change_in(piece: &[u8]) -> &[u8] {
+    debug_assert_eq!(piece[HEADER], CHANGE_TAG);
+    &piece[HEADER + 1..]
 }
 
 /// The pieces of a frame or a log batch. Each is a valid frame or batch by itself.
@@ -229,4 +245,13 @@ fn describe<'a, T: Deserialize<'a> + Debug>(bytes: &'a [u8]) -> String {
         Err(malformed) => malformed.to_string(),
     };
     split(bytes).map(words).collect::<Vec<_>>().join("\n")
+}
+
+#[test]
+fn a_change_has_the_same_bytes_as_a_message_and_as_a_record() {
+    let dot = trellis_lattice::Dot { origin: trellis_lattice::Origin(7), number: 300 };
+    let change = Change { key: crate::rig::key(), dot, author: Default::default(), payload: b"milk" };
+    let tagged = encode(&(CHANGE_TAG, &change));
+    assert_eq!(encode(&Message::Change(change.clone())), tagged);
+    assert_eq!(encode(&Record::Change(change)), tagged);
 }

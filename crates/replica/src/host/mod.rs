@@ -482,7 +482,7 @@ impl<O: Object> Host<O> {
             let read = wire::split(frame).try_for_each(|piece| {
                 let (id, piece) = piece?;
                 if let Some(at) = self.index_of(id) {
-                    messages.push((from, id, wire::decode(wire::body(piece))?));
+                    messages.push((from, id, piece, wire::decode(wire::body(piece))?));
                     if let Some(bytes) = self.received_bytes.get_mut(at)
                         && !matches!(messages.last(), Some((.., Message::Repair(it))) if it.is_for_comparing())
                     {
@@ -500,18 +500,18 @@ impl<O: Object> Host<O> {
         malformed
     }
 
-    fn take_messages(&mut self, messages: &mut Batch<(NodeId, ShardId, Message)>) {
-        prefetch_inputs(messages.iter().filter_map(|(_, id, message)| {
+    fn take_messages(&mut self, messages: &mut Batch<(NodeId, ShardId, &[u8], Message)>) {
+        prefetch_inputs(messages.iter().filter_map(|(_, id, _, message)| {
             Some(Needs { shard: self.shard(*id)?, key: message.key(), input: Input::of_message(message) })
         }));
-        for (from, id, message) in messages.drain(..) {
+        for (from, id, piece, message) in messages.drain(..) {
             let spares_raft =
                 message.key().is_some() || matches!(message, Message::Progress(..) | Message::Overdue(_));
             let stirred = if spares_raft { Stirred::Objects } else { Stirred::Wholly };
             match message {
                 Message::Change(change) => {
                     let at = self.index_of(id).expect("other hosts' messages were skipped");
-                    self.take_edit(at, |shard, cx| shard.receive_change(cx, &change));
+                    self.take_edit(at, |shard, cx| shard.receive_change(cx, &change, wire::change_in(piece)));
                 }
                 Message::Probe(lane, sent) => {
                     self.cx.outbox.send([from].into_iter(), lane, id, &Message::Probed(lane, sent));

@@ -113,6 +113,20 @@ impl Outbox {
     /// Says how many bytes the record takes.
     pub fn write(&mut self, shard: ShardId, generation: u64, record: &Record) -> usize {
         let start = wire::append_piece(&mut self.batch, shard, &(generation, record));
+        self.count_record_from(start)
+    }
+
+    /// The same for the record of a change that is encoded already.
+    pub fn write_change(&mut self, shard: ShardId, generation: u64, encoded: &[u8]) -> usize {
+        let start = wire::append_piece_with(&mut self.batch, shard, &(generation, wire::CHANGE_TAG), encoded);
+        debug_assert!(matches!(
+            wire::decode(wire::body(&self.batch[start..])),
+            Ok((0u64.., Record::Change(_)))
+        ));
+        self.count_record_from(start)
+    }
+
+    fn count_record_from(&mut self, start: usize) -> usize {
         let bytes = self.batch.len() - start;
         self.open.long_bytes += if bytes > self.limits.message_bytes { bytes } else { 0 };
         bytes

@@ -7,8 +7,6 @@ use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Span, Submi
 use trellis_mesh::Lane;
 
 use super::stream::Change;
-use crate::disk::record::Record;
-use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::recovery::gate::{Event, Need, Passage};
@@ -250,12 +248,12 @@ impl<O: Object> Visit<'_, O> {
         let dot =
             Dot { origin: self.replica.origin, number: self.replica.streams.next_own(self.replica.origin) };
         let change = Change { key: self.slot.key.clone(), dot, author: self.lasting_frontier(), payload };
-        self.log(&Record::Change(change.clone()));
-        self.report(Event::Issued(&change));
-        self.merge_change(&change);
         let mut piece = std::mem::take(&mut self.cx.piece);
         piece.clear();
-        wire::append_piece(&mut piece, self.replica.id, &Message::Change(change));
+        wire::append_piece(&mut piece, self.replica.id, &(wire::CHANGE_TAG, &change));
+        self.log_change(wire::change_in(&piece));
+        self.report(Event::Issued(&change));
+        self.merge_change(&change);
         self.replica.sent.push(self.cx, dot.number, &piece);
         for node in self.replica.tenancy.listeners() {
             if node != self.cx.settings.node && self.cx.reaches(node) {
@@ -286,6 +284,7 @@ mod tests {
     use trellis_lattice::list;
 
     use super::*;
+    use crate::disk::record::Record;
     use crate::rig::{ME, Rig, change_that_adds, edits, key};
     use crate::{Frontier, RequestId, Tenant, Ticket};
 

@@ -239,7 +239,8 @@ impl Replica {
 }
 
 impl<O: Object> Shard<O> {
-    pub fn on_change(&mut self, cx: &mut Context, change: &Change) {
+    /// It comes with its bytes, which go to the log as they are.
+    pub fn on_change(&mut self, cx: &mut Context, change: &Change, encoded: &[u8]) {
         let (dot, streams) = (change.dot, &mut self.replica.streams);
         let expected = streams.next_of(dot.origin).number;
         if dot.number < expected || !cx.can_take_from_peers() {
@@ -253,9 +254,9 @@ impl<O: Object> Shard<O> {
         }
         streams.received.add(dot);
         streams.expect(dot.origin, cx.now() + FLOWING);
-        if !self.visit(cx, &change.key, |visit| visit.on_change(change)) {
+        if !self.visit(cx, &change.key, |visit| visit.on_encoded_change(change, encoded)) {
             self.replica.streams.unmerged.insert(dot);
-            self.cache.park(cx, &change.key, Task::Change(change.to_bytes()));
+            self.cache.park(cx, &change.key, Task::Change(Bytes::copy_from_slice(encoded)));
         }
         if !self.replica.streams.early.is_empty() {
             self.replica.take_early(dot.origin);
@@ -319,15 +320,19 @@ impl<O: Object> Visit<'_, O> {
             // A catch-up overtook it, and it has been retired since.
             self.replica.streams.unmerged.remove(&change.dot);
         } else {
-            self.on_change(&change);
+            self.on_encoded_change(&change, encoded);
         }
     }
 
     pub fn on_change(&mut self, change: &Change) {
+        self.on_encoded_change(change, &wire::encode(change));
+    }
+
+    fn on_encoded_change(&mut self, change: &Change, encoded: &[u8]) {
         if self.gate(Need::Merge(&change.author)) == Passage::Go {
             self.cx.counters.changes_merged += 1;
             self.slot.contention.note(self.cx.now());
-            self.log_from_peer(&Record::Change(change.clone()));
+            self.for_a_peer(|visit| visit.log_change(encoded));
             self.merge_change(change);
             remove_rare(&mut self.replica.streams.unmerged, &change.dot);
             // An earlier change of this stream still waits. If that is never merged, no progress will name this one.
