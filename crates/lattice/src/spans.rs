@@ -85,6 +85,18 @@ impl Spans {
         self.0.is_empty()
     }
 
+    /// Keeps its memory.
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// Adds those that [`write_spans`] wrote.
+    pub fn read(&mut self, bytes: &[u8], origins: Origins) -> Result<(), Malformed> {
+        let read = read_spans(bytes, origins).try_for_each(|span| span.map(|it| self.0.push(it)));
+        self.extend([]);
+        read
+    }
+
     pub fn around(&self, dot: Dot) -> Option<Span> {
         let find = |origin| self.0.get(self.0.partition_point(|it| it.last_dot() < Dot { origin, ..dot }));
         dot.origin.with_originals().filter_map(find).find(|it| it.has(dot)).copied()

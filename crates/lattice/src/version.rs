@@ -116,7 +116,11 @@ impl Clone for Seen {
         }
     }
 
+    #[inline]
     fn clone_from(&mut self, source: &Self) {
+        if self.0.len() == source.0.len() {
+            return self.0.copy_from_slice(&source.0);
+        }
         self.0.clear();
         self.0.extend_from_slice(&source.0);
     }
@@ -155,6 +159,12 @@ impl Seen {
         other.iter().all(|dot| self.has(dot))
     }
 
+    /// The same without `other`'s retirements.
+    #[inline]
+    pub fn covers_edits_of(&self, other: &Self) -> bool {
+        other.iter().all(|dot| self.has(dot) || !dot.is_edit())
+    }
+
     /// Includes `dot`, and says whether it was new.
     pub fn add(&mut self, dot: Dot) -> bool {
         match self.0.binary_search_by_key(&dot.origin, |known| known.origin) {
@@ -173,11 +183,38 @@ impl Seen {
     /// What both have seen.
     pub fn meet(&self, other: &Self) -> Self {
         let mut both = self.clone();
-        both.0.retain(|dot| {
+        both.cut_to(other);
+        both
+    }
+
+    /// Keeps only what `other` has seen too.
+    pub(crate) fn cut_to(&mut self, other: &Self) {
+        self.0.retain(|dot| {
             dot.number = dot.number.min(other.get(dot.origin));
             dot.number > 0
         });
-        both
+    }
+
+    /// Keeps its memory.
+    #[inline]
+    pub(crate) fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// As [`add`](Self::add), for dots that mostly come in order.
+    #[inline]
+    pub(crate) fn push(&mut self, dot: Dot) {
+        match dot.number > 0 && self.0.last().is_none_or(|last| last.origin < dot.origin) {
+            true => self.0.push(dot),
+            false => _ = self.add(dot),
+        }
+    }
+
+    /// Has only these afterwards, in the memory that it had.
+    #[inline]
+    pub(crate) fn refill(&mut self, dots: &[Dot]) {
+        self.clear();
+        dots.iter().for_each(|dot| self.push(*dot));
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(Dot) -> bool) {
@@ -186,7 +223,7 @@ impl Seen {
 
     /// The last dot of each origin, in the order of the origins.
     #[inline]
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = Dot> + '_ {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Dot> + Clone + '_ {
         self.0.iter().copied()
     }
 
@@ -206,13 +243,7 @@ impl Seen {
 impl FromIterator<Dot> for Seen {
     fn from_iter<I: IntoIterator<Item = Dot>>(dots: I) -> Self {
         let mut seen = Self::default();
-        for dot in dots {
-            // Most come in order.
-            match dot.number > 0 && seen.0.last().is_none_or(|last| last.origin < dot.origin) {
-                true => seen.0.push(dot),
-                false => _ = seen.add(dot),
-            }
-        }
+        dots.into_iter().for_each(|dot| seen.push(dot));
         seen
     }
 }

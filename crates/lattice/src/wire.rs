@@ -203,10 +203,16 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn seen(&mut self) -> Result<Seen, Malformed> {
         let mut seen = Seen::default();
+        self.seen_into(&mut seen).map(|()| seen)
+    }
+
+    #[inline]
+    pub fn seen_into(&mut self, seen: &mut Seen) -> Result<(), Malformed> {
+        seen.clear();
         for _ in 0..self.number()? {
-            seen.add(Dot { origin: Origin(self.fixed()?), number: self.number()? });
+            seen.push(Dot { origin: Origin(self.fixed()?), number: self.number()? });
         }
-        Ok(seen)
+        Ok(())
     }
 
     #[inline(always)]
@@ -290,7 +296,13 @@ impl Origins<'_> {
     }
 
     pub fn read_seen(self, reader: &mut Reader) -> Result<Seen, Malformed> {
-        (0..reader.number()?).map(|_| self.read_dot(reader)).collect()
+        let mut seen = Seen::default();
+        self.read_seen_into(reader, &mut seen).map(|()| seen)
+    }
+
+    pub fn read_seen_into(self, reader: &mut Reader, seen: &mut Seen) -> Result<(), Malformed> {
+        seen.clear();
+        (0..reader.number()?).try_for_each(|_| self.read_dot(reader).map(|dot| seen.push(dot)))
     }
 }
 

@@ -31,7 +31,7 @@ impl Unreplicated {
 impl Items {
     #[inline]
     pub fn unreplicated_edits(&mut self, everywhere: &Seen) -> RecentEdits {
-        if self.seen(Point::Merged).iter().all(|dot| everywhere.has(dot) || !dot.is_edit()) {
+        if everywhere.covers_edits_of(self.seen(Point::Merged)) {
             return RecentEdits::new();
         }
         // What is retired or behind a cut was everywhere, whatever this replica knows since its start.

@@ -5,7 +5,7 @@
 //! Numbers are written six bits to an ASCII byte, so the whole is valid UTF-8: it is checked once, not once for each name.
 
 use crate::Malformed;
-use crate::wire::Reader;
+use crate::wire::{ASCII_MORE, Reader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct View<'a> {
@@ -18,14 +18,21 @@ pub struct View<'a> {
 
 impl<'a> View<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        std::str::from_utf8(bytes).ok().and_then(|text| Self::parse(Text(text))).ok_or(Malformed)
+        Self::decode_with(bytes, |_, _| ())
     }
 
-    fn parse(mut text: Text<'a>) -> Option<Self> {
+    /// Gives each of the [items](Self::items) as it passes over them, which saves a second pass. It may do so before an error.
+    #[inline]
+    pub fn decode_with(bytes: &'a [u8], on_item: impl FnMut(&'a str, i64)) -> Result<Self, Malformed> {
+        std::str::from_utf8(bytes).ok().and_then(|text| Self::parse(Text(text), on_item)).ok_or(Malformed)
+    }
+
+    #[inline]
+    fn parse(mut text: Text<'a>, mut on_item: impl FnMut(&'a str, i64)) -> Option<Self> {
         let round = text.number()?;
         let mut items = Items { text, left: 0 };
-        while !text.name()?.is_empty() {
-            text.number()?;
+        while let Some(name) = Some(text.name()?).filter(|it| !it.is_empty()) {
+            on_item(name, text.number()? as i64);
             items.left += 1;
         }
         let mut claims = Claims { text, left: 0 };
@@ -143,6 +150,10 @@ struct Text<'a>(&'a str);
 impl<'a> Text<'a> {
     #[inline]
     fn number(&mut self) -> Option<u64> {
+        if let Some(&only @ ..ASCII_MORE) = self.0.as_bytes().first() {
+            self.0 = self.0.get(1..)?;
+            return Some(only.into());
+        }
         let mut reader = Reader(self.0.as_bytes());
         let number = reader.ascii_number().ok()?;
         self.0 = self.0.get(self.0.len() - reader.0.len()..)?;

@@ -52,6 +52,15 @@ impl OwnEdits {
         self.spans.is_empty() && self.blurred.is_empty() && self.whole.is_empty()
     }
 
+    /// Keeps its memory.
+    pub fn clear(&mut self) {
+        let Self { spans, blurred, items, whole } = self;
+        spans.clear();
+        blurred.clear();
+        whole.clear();
+        *items = ItemFilter::default();
+    }
+
     pub fn extend(&mut self, spans: impl IntoIterator<Item = Span>, items: ItemFilter) {
         self.spans.extend(spans);
         self.items.join(items);
@@ -94,7 +103,7 @@ impl OwnEdits {
         self.blurred.retain(|dot| !saw.has(dot));
         self.whole.retain(|it| !saw.covers(&it.seen));
         if self.is_empty() {
-            *self = Self::default();
+            self.clear();
         }
     }
 }

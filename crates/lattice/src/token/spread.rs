@@ -4,7 +4,7 @@
 //! names none that all have had. But a replica whose disk is put back lacks those again, and may take such a copy. So from
 //! format 6 on the token says which they are, and a replica that lacks one treats them as [unnamed](super::unnamed).
 
-use super::{IdBound, Token};
+use super::{Dots, IdBound, Token};
 use crate::{Dot, Seen};
 
 impl Token {
@@ -18,8 +18,10 @@ impl Token {
     /// No node of format 5 reads the token after this.
     pub fn note_spread(&mut self, everywhere: &Seen) {
         if let Some(extension) = &mut self.extension {
-            extension.spread.join(everywhere);
-            extension.spread = extension.spread.meet(&self.frontier.seen);
+            let had = |last: Dot| extension.spread.get(last.origin).max(everywhere.get(last.origin));
+            let spread = |last: Dot| Dot { number: last.number.min(had(last)), ..last };
+            let spread: Dots = self.frontier.seen.iter().map(spread).collect();
+            extension.spread.refill(&spread);
         }
     }
 

@@ -7,7 +7,7 @@ use crate::replica::{Entry, Replica, sealed, written};
 use crate::search::history;
 use crate::world::{Step, World, encode};
 
-fn damaged(bytes: &[u8], r: &mut SmallRng) -> Vec<u8> {
+pub fn damaged(bytes: &[u8], r: &mut SmallRng) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     for _ in 0..r.random_range(1..3) {
         let (at, byte) = (r.random_range(0..=bytes.len()), r.random::<u8>() >> r.random_range(0..4));

@@ -22,6 +22,7 @@ mod seen;
 mod shapes;
 mod stories;
 mod sums;
+mod token_bytes;
 mod tokens;
 mod verdicts;
 mod work;
