@@ -13,10 +13,8 @@
 
 use std::hash::Hasher;
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use base64_simd::URL_SAFE_NO_PAD;
 use siphasher::sip::SipHasher24;
-use smallvec::SmallVec;
 use trellis_format::{FORMAT_5, Format};
 use trellis_lattice::{Key, Token};
 use trellis_map::{Charter, ClusterId};
@@ -33,13 +31,14 @@ const LOST_VERSION: u8 = 0;
 const HEAD_BYTES: usize = 1 + 2 * size_of::<Mark>();
 const CHECKSUM_BYTES: usize = 3;
 const MAC_BYTES: usize = 8;
+/// Enough for a frontier of five origins and a few named edits.
+const USUAL_BYTES: usize = 256;
+/// A [`Scratch`] lets go of more than this.
+const MAX_KEPT_BYTES: usize = 8 << 10;
 /// The edit may or may not have seen what this part has. It is kept apart from the others.
 const MAYBE: &str = "maybe.";
 /// A library's prepared edit carries others in its token. A library that does not know of that passes them on.
 const CARRIED: &str = "edit.";
-
-/// Enough for a frontier of five origins and a few named edits, so that no common token touches the heap.
-type Scratch = SmallVec<[u8; 256]>;
 
 type Mark = [u8; 2];
 
@@ -60,7 +59,11 @@ pub enum BadToken {
 }
 
 /// A token before base64.
-pub struct Sealed(Scratch);
+pub struct Sealed(Vec<u8>);
+
+/// The memory in which a thread opens and seals one token after another.
+#[derive(Default)]
+pub struct Scratch(Vec<u8>);
 
 impl Seal {
     pub fn new(secret: &[u8; 16], charter: &Charter) -> Self {
@@ -75,27 +78,26 @@ impl Seal {
     }
 
     pub fn token(&self, key: &Key, token: &Token) -> Sealed {
-        let mut bytes = Scratch::from_slice(&self.head);
-        bytes[0] = match (token.encloses(), token.is_extended()) {
-            (true, _) => ENCLOSING_VERSION,
-            (false, true) => EXTENDED_VERSION,
-            (false, false) => bytes[0],
+        let mut scratch = Scratch(Vec::with_capacity(USUAL_BYTES));
+        self.seal_in(&mut scratch, key, Some(token));
+        Sealed(scratch.0)
+    }
+
+    /// Gives the bytes for [`write_text`]. A session that is lost has no token, and gets bytes that never open.
+    /// A sound token would hide the loss from its later calls.
+    pub fn seal_in<'a>(&self, scratch: &'a mut Scratch, key: &Key, token: Option<&Token>) -> &'a [u8] {
+        let bytes = scratch.emptied();
+        bytes.extend_from_slice(&self.head);
+        bytes[0] = match token {
+            None => LOST_VERSION,
+            Some(token) if token.encloses() => ENCLOSING_VERSION,
+            Some(token) if token.is_extended() => EXTENDED_VERSION,
+            Some(_) => bytes[0],
         };
-        token.write(&mut bytes);
-        self.seal(key, bytes)
-    }
-
-    /// For an answer to a session that is lost. A sound token would hide the loss from the session's later calls.
-    pub fn lost_token(&self, key: &Key) -> Sealed {
-        let mut bytes = Scratch::from_slice(&self.head);
-        bytes[0] = LOST_VERSION;
-        self.seal(key, bytes)
-    }
-
-    fn seal(&self, key: &Key, mut bytes: Scratch) -> Sealed {
-        bytes.extend_from_slice(&self.mac(key, &bytes).to_le_bytes());
-        bytes.extend_from_slice(&checksum(key, &bytes));
-        Sealed(bytes)
+        token.inspect(|it| it.write(bytes));
+        bytes.extend_from_slice(&self.mac(key, bytes).to_le_bytes());
+        bytes.extend_from_slice(&checksum(key, bytes));
+        bytes
     }
 
     /// The join of any number of tokens with commas between them, if all are ours and about this object.
@@ -132,14 +134,17 @@ impl Seal {
 
     fn open_part(&self, key: &Key, text: &str) -> Result<Token, BadToken> {
         let mut words = text.rsplit('.');
-        let token = self.open_one(key, words.next().unwrap_or_default())?;
+        let mut scratch = Scratch::default();
+        let content = self.unseal(&mut scratch, key, words.next().unwrap_or_default())?;
+        let token = Token::read(content).map_err(|_| BadToken::Invalid)?;
         words.try_fold(token, part).map(Token::without_enclosure).ok_or(BadToken::Invalid)
     }
 
-    fn open_one(&self, key: &Key, token: &str) -> Result<Token, BadToken> {
-        let mut bytes = Scratch::from_elem(0, base64::decoded_len_estimate(token.len()));
-        let length = URL_SAFE_NO_PAD.decode_slice(token, &mut bytes).map_err(|_| BadToken::Invalid)?;
-        let whole = bytes[..length].split_last_chunk().filter(|(rest, sum)| **sum == checksum(key, rest));
+    /// The [content](Token::read) of one token that is ours and about this object. A prefix or a comma is `Invalid` here.
+    pub fn unseal<'a>(&self, scratch: &'a mut Scratch, key: &Key, text: &str) -> Result<&'a [u8], BadToken> {
+        let bytes = scratch.emptied();
+        URL_SAFE_NO_PAD.decode_append(text, bytes).map_err(|_| BadToken::Invalid)?;
+        let whole = bytes.split_last_chunk().filter(|(rest, sum)| **sum == checksum(key, rest));
         let (sealed, mac) =
             whole.and_then(|it| it.0.split_last_chunk::<MAC_BYTES>()).ok_or(BadToken::Invalid)?;
         let (head @ &[version, a, b, c, d], content) = sealed.split_first_chunk().ok_or(BadToken::Invalid)?;
@@ -150,7 +155,7 @@ impl Seal {
         if u64::from_le_bytes(*mac) != self.mac(key, sealed) {
             return Err(BadToken::Invalid);
         }
-        Token::read(content).map_err(|_| BadToken::Invalid)
+        Ok(content)
     }
 
     fn mac(&self, key: &Key, sealed: &[u8]) -> u64 {
@@ -179,20 +184,26 @@ fn checksum(key: &Key, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     [a, b, c]
 }
 
+impl Scratch {
+    fn emptied(&mut self) -> &mut Vec<u8> {
+        self.0.clear();
+        self.0.shrink_to(MAX_KEPT_BYTES);
+        &mut self.0
+    }
+}
+
 impl Sealed {
     pub fn text(&self) -> String {
-        URL_SAFE_NO_PAD.encode(&self.0)
+        URL_SAFE_NO_PAD.encode_to_string(&self.0)
     }
+}
 
-    pub fn text_len(&self) -> usize {
-        (self.0.len() * 4).div_ceil(3)
-    }
+pub fn text_len(sealed: &[u8]) -> usize {
+    URL_SAFE_NO_PAD.encoded_length(sealed.len())
+}
 
-    pub fn write_text(&self, out: &mut Vec<u8>) {
-        let start = out.len();
-        out.resize(start + self.text_len(), 0);
-        URL_SAFE_NO_PAD.encode_slice(&self.0, &mut out[start..]).expect("the text's length is known");
-    }
+pub fn write_text(sealed: &[u8], out: &mut Vec<u8>) {
+    URL_SAFE_NO_PAD.encode_append(sealed, out);
 }
 
 #[cfg(test)]
@@ -205,7 +216,7 @@ mod tests {
 
     fn text(seal: &Seal, key: &Key, frontier: &Frontier) -> String {
         let mut text = Vec::new();
-        seal.token(key, &frontier.clone().into()).write_text(&mut text);
+        write_text(seal.seal_in(&mut Scratch::default(), key, Some(&frontier.clone().into())), &mut text);
         String::from_utf8(text).unwrap()
     }
 
@@ -235,9 +246,8 @@ mod tests {
             seal.open(&key, &text(&earlier, &key, &Frontier::default()), FORMAT_5),
             Err(BadToken::OtherHistory)
         );
-        let mut lost = Vec::new();
-        seal.lost_token(&key).write_text(&mut lost);
-        assert_eq!(seal.open(&key, str::from_utf8(&lost).unwrap(), FORMAT_5), Err(BadToken::OtherHistory));
+        let lost = Sealed(seal.seal_in(&mut Scratch::default(), &key, None).to_vec());
+        assert_eq!(seal.open(&key, &lost.text(), FORMAT_5), Err(BadToken::OtherHistory));
     }
 
     #[test]
@@ -274,6 +284,18 @@ mod tests {
     }
 
     proptest! {
+        /// Earlier releases used that library.
+        #[test]
+        fn text_is_read_and_written_as_the_plain_library_does(bytes: Vec<u8>, text in "[AQgw_=+/ ,.a-c-]{0,9}") {
+            use base64::Engine;
+            let plain = base64::engine::general_purpose::URL_SAFE_NO_PAD;
+            let long = plain.encode(&bytes);
+            prop_assert_eq!(&Sealed(bytes).text(), &long);
+            for text in [format!("{long}{text}"), format!("{text}{long}"), text] {
+                prop_assert_eq!(URL_SAFE_NO_PAD.decode_to_vec(&text).ok(), plain.decode(&text).ok());
+            }
+        }
+
         #[test]
         fn tokens_open_to_their_join(a in frontiers(), b in frontiers()) {
             let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));

@@ -7,6 +7,8 @@
 mod counters;
 mod feed;
 
+use std::cell::RefCell;
+
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use trellis_api::{Error, Joined, Verdict};
 use trellis_lattice::{Key, Malformed, counter, list};
@@ -17,7 +19,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::call::Call;
 use crate::errors;
 use crate::map::ClusterMap;
-use crate::token::Seal;
+use crate::token::{self, Scratch, Seal};
+
+thread_local! {
+    static SEALING: RefCell<Scratch> = RefCell::default();
+}
 
 /// The key of field 1, when that is a number and when it is a message.
 const FIRST_NUMBER: u8 = 1 << 3;
@@ -74,6 +80,39 @@ pub fn take_response<'a>(responses: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
     Some((decode_varint(&mut response).ok()?, response))
 }
 
+/// The token of a read's answer.
+#[derive(Clone, Copy)]
+pub enum ShownToken<'a> {
+    /// The text that came with the request.
+    Same(&'a str),
+    New(&'a Seal, &'a Key, &'a Token),
+}
+
+/// What [`Renderer::answer`] makes of a verified read of a list. `write` appends the [list](shown_list). An error writes nothing.
+#[inline]
+pub fn shown<T>(
+    out: &mut Vec<u8>,
+    tag: u64,
+    token: ShownToken,
+    write: impl FnOnce(&mut Vec<u8>) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let start = out.len();
+    let written = Fields(out).response(tag, |response| {
+        response.message(5, |shown| {
+            match token {
+                ShownToken::Same(text) => shown.bytes(1, text.as_bytes()),
+                ShownToken::New(seal, key, token) => shown.token(1, seal, key, Some(token)),
+            }
+            write(shown.0)
+        })
+    });
+    written.inspect_err(|_| out.truncate(start))
+}
+
+pub fn shown_list(out: &mut Vec<u8>, position: u64, view: &[u8]) -> Result<(), Error> {
+    write_list(&mut Fields(out), 2, position, view)
+}
+
 pub struct Renderer<'a> {
     pub seal: &'a Seal,
     pub map: &'a ClusterMap,
@@ -102,11 +141,11 @@ impl Renderer<'_> {
                 self.token(decided, 2, token);
                 write_outcome(decided, 3, &self.call.key, outcome)?;
                 self.regions(decided, 4, outcome.unheard);
-                view.as_ref().map_or(Ok(()), |view| write_list(decided, 5, view))
+                view.as_ref().map_or(Ok(()), |view| write_list(decided, 5, view.position, &view.bytes))
             }),
             Answer::Shown { token, view, unverified, unheard } if of_list => response.message(5, |shown| {
                 self.token(shown, 1, token);
-                write_list(shown, 2, view)?;
+                shown_list(shown.0, view.position, &view.bytes)?;
                 shown.number_unless_zero(3, u64::from(*unverified));
                 self.regions(shown, 4, *unheard);
                 Ok(())
@@ -149,9 +188,7 @@ impl Renderer<'_> {
 
     fn token(&self, fields: &mut Fields, field: u8, token: &Token) {
         let Call { key, lost, .. } = self.call;
-        let token = if lost.is_some() { self.seal.lost_token(key) } else { self.seal.token(key, token) };
-        fields.header(field, token.text_len());
-        token.write_text(fields.0);
+        fields.token(field, self.seal, key, Some(token).filter(|_| lost.is_none()));
     }
 
     fn regions(&self, fields: &mut Fields, field: u8, seats: Seats) {
@@ -191,7 +228,10 @@ fn write_outcome<'a>(
             fields.number(6, quantity as u64);
         }
         if let Some(receipt) = &step.receipt {
-            fields.message(7, |fields| write_contents(fields, receipt));
+            fields.message(7, |fields| {
+                receipt.items().for_each(|(name, quantity)| write_item(fields, name, quantity));
+                write_claims_and_fields(fields, receipt);
+            });
         }
         for (name, quantity) in step.quantities {
             fields.message(8, |item| {
@@ -211,36 +251,43 @@ fn stamp(key: &Key, unix_micros: u64) -> String {
     format!("{unix_micros:016x}-{:016x}", xxh3_64(key.as_bytes()))
 }
 
-fn write_list(fields: &mut Fields, field: u8, view: &View) -> Result<(), Error> {
-    let list = list::View::decode(&view.bytes).map_err(unreadable)?;
+fn write_list(fields: &mut Fields, field: u8, position: u64, view: &[u8]) -> Result<(), Error> {
     fields.message(field, |fields| {
-        write_contents(fields, &list);
+        let list = list::View::decode_with(view, |name, quantity| write_item(fields, name, quantity));
+        let list = list.map_err(unreadable)?;
+        write_claims_and_fields(fields, &list);
         fields.number_unless_zero(3, list.round);
-        fields.number_unless_zero(4, view.position);
+        fields.number_unless_zero(4, position);
         for (item, unix_millis) in list.claim_ends() {
             fields.message(7, |end| {
                 end.bytes(1, item.as_bytes());
                 end.number(2, unix_millis as u64);
             });
         }
-    });
-    Ok(())
+        Ok(())
+    })
 }
 
-fn write_contents(fields: &mut Fields, list: &list::View) {
-    let sized = |text: &str| 1 + encoded_len_varint(text.len() as u64) + text.len();
-    for (name, quantity) in list.items() {
-        if let (length @ ..=123, 0..=127) = (name.len(), quantity) {
-            // Nearly every item: each of its numbers takes one byte.
-            fields.0.extend_from_slice(&[FIRST_MESSAGE, length as u8 + 4, FIRST_MESSAGE, length as u8]);
-            fields.0.extend_from_slice(name.as_bytes());
-            fields.0.extend_from_slice(&[2 << 3, quantity as u8]);
-        } else {
-            fields.header(1, sized(name) + 1 + encoded_len_varint(quantity as u64));
-            fields.bytes(1, name.as_bytes());
-            fields.number(2, quantity as u64);
-        }
+/// As a field.
+fn sized(text: &str) -> usize {
+    1 + encoded_len_varint(text.len() as u64) + text.len()
+}
+
+#[inline]
+fn write_item(fields: &mut Fields, name: &str, quantity: i64) {
+    if let (length @ ..=123, 0..=127) = (name.len(), quantity) {
+        // Nearly every item: each of its numbers takes one byte.
+        fields.0.extend_from_slice(&[FIRST_MESSAGE, length as u8 + 4, FIRST_MESSAGE, length as u8]);
+        fields.0.extend_from_slice(name.as_bytes());
+        fields.0.extend_from_slice(&[2 << 3, quantity as u8]);
+    } else {
+        fields.header(1, sized(name) + 1 + encoded_len_varint(quantity as u64));
+        fields.bytes(1, name.as_bytes());
+        fields.number(2, quantity as u64);
     }
+}
+
+fn write_claims_and_fields(fields: &mut Fields, list: &list::View) {
     for (item, shopper) in list.claims() {
         fields.header(2, sized(item) + sized(shopper));
         fields.bytes(1, item.as_bytes());
@@ -281,6 +328,15 @@ impl Fields<'_> {
     fn bytes(&mut self, field: u8, bytes: &[u8]) {
         self.header(field, bytes.len());
         self.0.extend_from_slice(bytes);
+    }
+
+    /// Without a token, a lost one.
+    fn token(&mut self, field: u8, seal: &Seal, key: &Key, token: Option<&Token>) {
+        SEALING.with_borrow_mut(|scratch| {
+            let sealed = seal.seal_in(scratch, key, token);
+            self.header(field, token::text_len(sealed));
+            token::write_text(sealed, self.0);
+        });
     }
 
     /// Leaves two bytes for the length, and fills them in afterwards; a varint may be longer than it needs to be.

@@ -19,6 +19,8 @@ mod peer_answers;
 mod replies;
 mod report;
 mod requests;
+mod sessions;
+mod short_read;
 mod stand_in;
 mod strangers;
 mod tickets;
@@ -103,6 +105,7 @@ pub struct Worker {
     shedding: ByClass<Shedding>,
     loads: Loads<(ShardId, Key), Pending>,
     tickets: Tickets,
+    sessions: sessions::Sessions,
     replies: Replies,
     waiting: Waiting,
     parcels: BTreeMap<NodeId, Parcel>,
@@ -145,6 +148,7 @@ impl Worker {
             shedding: [Overload::ListShare, Overload::HouseholdShare]
                 .map(|unfair| Shedding::new(unfair, limits.requests)),
             loads: Loads::new(),
+            sessions: Default::default(),
             tickets: Tickets::new(),
             replies: Replies::default(),
             waiting: Waiting::default(),

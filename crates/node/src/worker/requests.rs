@@ -30,7 +30,7 @@ const WAIT_FOR_CHANGE_FOR_PEER: Duration = Duration::from_secs(3);
 const SHORT_ANSWER_BYTES: usize = 256;
 /// For a longer answer, memory is set aside before the host is asked. The host copies the list for each request, and
 /// may answer a thousand claims at one stroke.
-const RESERVE_FROM_BYTES: usize = 4 << 10;
+pub(super) const RESERVE_FROM_BYTES: usize = 4 << 10;
 /// From this size, an edit needs [headroom](crate::admission::Headroom). A household's are slowed by its own allowance too.
 const LONG_EDIT_BYTES: ByClass<usize> = [1 << 10, 16 << 10];
 
@@ -46,6 +46,9 @@ impl Worker {
     ) {
         if let Err(reason) = self.judge(reply, arrived, &request) {
             return self.write_error(reply, request.tag, &reason.into());
+        }
+        if sealed.and_then(|text| self.read_sealed(reply, arrived, &request, text)).is_some() {
+            return;
         }
         if let Err(error) = self.open(&mut request.call, sealed) {
             return self.write_error(reply, request.tag, &error);
@@ -66,22 +69,13 @@ impl Worker {
         if is_seated { self.ask_host(pending) } else { self.pass_on(pending) }
     }
 
-    fn open(&self, call: &mut Call, sealed: Option<&str>) -> Result<(), Error> {
-        sealed.map_or(Ok(()), |token| call.open(token, &self.node.seal, self.map.format.written))
-    }
-
-    /// Most reads wait for nothing, and so need no place, no ticket and no copy of their token.
-    fn read_now(&mut self, reply: ReplyId, arrived: Duration, request: &mut Tagged) -> Option<()> {
-        let Tagged { tag, shard, list, call } = request;
-        let is_plain = matches!(call.action, Action::Read) && !call.awaits_change;
-        if !is_plain || !self.seated[shard.0 as usize] || self.loads.has_queue(*list) {
-            return None;
+    fn open(&mut self, call: &mut Call, sealed: Option<&str>) -> Result<(), Error> {
+        let Some(text) = sealed.filter(|text| !text.is_empty()) else { return Ok(()) };
+        match self.sessions.open(&self.node.seal, &call.key, text) {
+            Some(session) => call.session = session,
+            None => call.open(text, &self.node.seal, self.map.format.written)?,
         }
-        let answer = self.host.read_now(*shard, &call.key, &mut call.session, RESERVE_FROM_BYTES)?;
-        self.replies.account(reply).charge_work(cost::of_answer(bytes_of(&answer)), self.now);
-        self.replies.write(reply, |out| write_answer(&self.node, &self.map, *tag, call, &answer, out));
-        self.observe_wait(call, arrived);
-        Some(())
+        Ok(())
     }
 
     fn awaits(&self, reply: ReplyId, Tagged { shard, call, .. }: &Tagged) -> Awaits {
@@ -320,6 +314,9 @@ impl Worker {
                     write_answer(&self.node, &self.map, pending.tag, &pending.call, &answer, out)
                 });
                 self.finish(&pending);
+                if pending.sealed.is_some() {
+                    self.sessions.recycle(answer);
+                }
             }
         }
     }
@@ -418,7 +415,7 @@ impl Worker {
         self.observe_wait(&pending.call, pending.arrived);
     }
 
-    fn observe_wait(&mut self, call: &Call, arrived: Duration) {
+    pub(super) fn observe_wait(&mut self, call: &Call, arrived: Duration) {
         if !call.awaits_change && call.tried.first().is_none_or(|&node| node == self.node.id) {
             self.waits.observe(&call.action, self.now.saturating_sub(arrived));
         }
@@ -436,7 +433,14 @@ fn is_long_edit(bytes: usize, parts: usize, class: usize) -> bool {
     bytes >= LONG_EDIT_BYTES[class].max(parts * SHORT_PART_BYTES)
 }
 
-fn write_answer(node: &Node, map: &ClusterMap, tag: u64, call: &Call, answer: &Answer, out: &mut Vec<u8>) {
+pub(super) fn write_answer(
+    node: &Node,
+    map: &ClusterMap,
+    tag: u64,
+    call: &Call,
+    answer: &Answer,
+    out: &mut Vec<u8>,
+) {
     if let Err(error) = (Renderer { seal: &node.seal, map, call }).answer(out, tag, answer) {
         render::error(out, tag, &error);
         node.errors.count(&error);

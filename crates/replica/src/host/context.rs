@@ -27,6 +27,7 @@ use crate::disk::pace::CheckpointPace;
 use crate::object::grown_views::GrownViews;
 use crate::object::long_reads::LongReads;
 use crate::object::long_view::LongView;
+use crate::object::rendered::LastViews;
 use crate::{Counters, Map, Settings};
 
 /// Every request is answered by then, with a margin under the five seconds that clients are promised.
@@ -91,7 +92,10 @@ pub struct Context {
     pub scratch: Vec<u8>,
     /// The same, for a change whose payload is in that.
     pub piece: Vec<u8>,
+    /// The same, for the frontier that a read shows.
+    pub frontier: crate::Frontier,
     pub long_view: LongView,
+    pub last_views: LastViews,
     pub grown_views: GrownViews,
     pub long_reads: LongReads,
     passing: BytesMut,
@@ -140,6 +144,8 @@ impl Context {
             copied_bytes: 0,
             decoding_bytes: 0,
             scratch: Vec::new(),
+            frontier: Default::default(),
+            last_views: LastViews::default(),
             piece: Vec::new(),
             long_view: LongView::default(),
             grown_views: GrownViews::default(),
@@ -309,7 +315,7 @@ impl Context {
         self.cache_excess() >= self.settings.limits.cache_slack_bytes.max(self.settings.cache_bytes / 4)
     }
 
-    fn is_full_for_clients(&self) -> bool {
+    pub fn is_full_for_clients(&self) -> bool {
         self.cache_excess() >= self.settings.limits.cache_slack_bytes.max(self.settings.cache_bytes) / 4
     }
 

@@ -51,8 +51,8 @@ use crate::recovery::scrub::Scrubber;
 use crate::shard::{Schedule, Shard, Stirred};
 use crate::store::{Hole, Store, Table};
 use crate::{
-    Action, Answer, BatchId, Done, Frontier, ObjectStatus, Output, Presence, Refusal, Request, Settings,
-    ShardId, Status, Tenant, Token, Usage, wire,
+    Action, BatchId, Done, Frontier, ObjectStatus, Output, Presence, Refusal, Request, Settings, ShardId,
+    Status, Tenant, Usage, wire,
 };
 
 const TICK: Duration = Duration::from_millis(25);
@@ -401,10 +401,11 @@ impl<O: Object> Host<O> {
         self.take_request(request, true);
     }
 
-    /// The answer to a read, if it has fewer bytes than that and need wait for nothing. Only then is `session` taken.
-    pub fn read_now(&mut self, id: ShardId, key: &Key, session: &mut Token, bytes: usize) -> Option<Answer> {
+    /// The object, if its view has fewer bytes than that, and a read of it need wait for nothing.
+    #[inline]
+    pub fn readable(&mut self, id: ShardId, key: &Key, bytes: usize) -> Option<crate::Readable<'_, O>> {
         let at = self.index_of(id)?;
-        self.shards.get_mut(at)?.as_mut()?.read_now(&mut self.cx, key, session, bytes)
+        self.shards.get_mut(at)?.as_mut()?.readable_now(&mut self.cx, key, bytes)
     }
 
     fn take_request(&mut self, mut request: Request, may_overfill: bool) {

@@ -117,6 +117,10 @@ fn prefetch_for<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<O>, &'a 
         found.extend(slots.likely(hash).inspect(|slot| prefetch(*slot)).map(|slot| (slot, purpose)));
     }
     for &(slot, purpose) in &found {
+        if purpose == Purpose::View && slot.rendered.prefetch() {
+            slot.seen().prefetch();
+            continue;
+        }
         slot.object.prefetch(purpose);
         if purpose != Purpose::View {
             slot.busy.as_deref().map(prefetch);

@@ -10,6 +10,7 @@ use trellis_lattice::list::BYTES_PER_YOUNG_EDIT;
 use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
+use super::rendered::Rendered;
 use super::used_ids::UsedIds;
 use crate::catch_up::backlog::BacklogJobs;
 use crate::catch_up::fetch::Fetching;
@@ -138,6 +139,7 @@ pub struct Slot<O> {
     pub key: Key,
     pub head: Head,
     pub object: O,
+    pub rendered: Rendered,
     /// Covers the dots that it has retired and the shard's `have` lacks. Few objects have any.
     pub unspoken: Option<Box<Unspoken>>,
     /// This replica's origin when it last made an empty change for a repeated edit, and what the object had seen with
@@ -269,6 +271,7 @@ impl<O: Object> Slot<O> {
             contention: Contention::default(),
             head,
             object,
+            rendered: Rendered::default(),
             trail: Trail::default(),
             busy: None,
             written_in: BatchId::default(),
@@ -328,8 +331,12 @@ impl<O: Object> Slot<O> {
         self.count_as(cx, shard, size_of::<Self>() + MAP_ENTRY + heap + unspoken);
     }
 
-    /// With no bytes, it has left the cache.
+    /// With no bytes, it has left the cache. Every change ends here, so this is also where its rendered view is dropped.
     pub fn count_as(&mut self, cx: &mut Context, shard: ShardId, bytes: usize) {
+        self.rendered.forget(cx);
+        if cfg!(debug_assertions) {
+            cx.last_views.forget(&self.key);
+        }
         let (was_long, bytes) = (self.is_long(), bytes.min(u32::MAX as usize));
         cx.cached_bytes = cx.cached_bytes + bytes - self.counted_bytes as usize;
         self.counted_bytes = bytes as u32;

@@ -42,6 +42,11 @@ impl Replica {
     }
 
     #[inline]
+    pub fn is_in_first_epoch(&self, turn: u64) -> bool {
+        self.epoch_at(turn) == Epoch::FIRST
+    }
+
+    #[inline]
     pub fn is_in_epoch_of(&self, turn: u64, token: &Token) -> bool {
         token.epoch().is_none_or(|it| it == self.epoch_at(turn))
     }

@@ -81,7 +81,8 @@ impl<O: Object> Visit<'_, O> {
     /// None if the read must wait for the next turn of grown views.
     pub fn show(&mut self, caller: &mut Caller, unverified: bool) -> Option<Answer> {
         let view = self.view_for(caller.view_bytes, Point::Merged)?;
-        let token = self.show_to(std::mem::take(&mut caller.token), &self.slot.frontier(Point::Merged), 0);
+        let mut token = std::mem::take(&mut caller.token);
+        self.show_merged_to(&mut token);
         Some(Answer::Shown { token, view, unverified, unheard: Seats::NONE })
     }
 

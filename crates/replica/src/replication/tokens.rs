@@ -28,18 +28,31 @@ impl<O: Object> Visit<'_, O> {
 
     /// For an answer that shows the object at this frontier, which covers the token.
     pub fn show_to(&mut self, mut token: Token, frontier: &Frontier, clock: u64) -> Token {
+        self.show_in_place(&mut token, frontier, clock);
+        token
+    }
+
+    /// For the answer to a read.
+    pub fn show_merged_to(&mut self, token: &mut Token) {
+        let mut frontier = std::mem::take(&mut self.cx.frontier);
+        frontier.turn = self.slot.head.turn;
+        frontier.seen.clone_from(self.slot.seen());
+        self.show_in_place(token, &frontier, 0);
+        self.cx.frontier = frontier;
+    }
+
+    fn show_in_place(&mut self, token: &mut Token, frontier: &Frontier, clock: u64) {
         // The object may have been retired while the request waited.
-        self.shorten(&mut token);
-        self.extend_token(&mut token);
-        self.note_epoch(&mut token, frontier);
+        self.shorten(token);
+        self.extend_token(token);
+        self.note_epoch(token, frontier);
         // It may have seen edits that it does not need, and that this answer lacks.
         let has_seen_more =
             token.is_extended() && token.dots().any(|dot| !frontier.seen.has(dot) && !self.can_show(dot));
         let sight = has_seen_more.then(|| token.clone().sight_only());
         token.show(frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
         sight.inspect(|it| token.join(it));
-        self.note_spread(&mut token);
-        token
+        self.note_spread(token);
     }
 
     /// For a recorded outcome. A process that replays its calls must not widen the removals that follow this one, so

@@ -188,9 +188,20 @@ impl<O: Object> Visit<'_, O> {
     /// In a clear shard: whether the gate would let this session read the object.
     #[inline]
     pub fn is_plainly_readable(&self, session: &Token) -> bool {
-        self.plainly_covers(session)
-            && !self.slot.object.may_be_in_doubt()
-            && !self.replica.may_have_returned_edits(self.slot)
+        self.plainly_covers(session) && self.is_beyond_doubt()
+    }
+
+    /// The same for a session of the first epoch whose frontier is the object's own.
+    #[inline]
+    pub fn is_plainly_readable_at_its_frontier(&self) -> bool {
+        self.replica.is_in_first_epoch(self.slot.head.turn)
+            && !self.slot.object.has_skipped_retirement(self.slot.seen())
+            && self.is_beyond_doubt()
+    }
+
+    #[inline]
+    fn is_beyond_doubt(&self) -> bool {
+        !self.slot.object.may_be_in_doubt() && !self.replica.may_have_returned_edits(self.slot)
     }
 
     /// All that a short path has to check for each need, in a clear shard. Where this says no, it must ask the gate.
