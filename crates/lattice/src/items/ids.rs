@@ -128,6 +128,10 @@ impl Ids {
             return;
         }
         let lists = Arc::make_mut(self.0.get_or_insert_default());
+        let sorted = (lists.whole.len(), lists.marked.len());
+        let count = |wanted: Kept| ids.iter().filter(|it| it.2 == wanted).count();
+        lists.whole.reserve_exact(count(Kept::Whole));
+        lists.marked.reserve_exact(count(Kept::Marked));
         for &(id, millis, kept) in ids {
             let millis = millis.min(MAX_MILLIS);
             match if is_any_away { Kept::Whole } else { kept } {
@@ -141,7 +145,7 @@ impl Ids {
                 Kept::ByWatermark => lists.nodes_ids_before = lists.nodes_ids_before.max(millis + 1),
             }
         }
-        lists.sort();
+        lists.sort_after(sorted);
         if !is_any_away {
             lists.bound(earliest.saturating_sub(REMEMBERED_DAYS));
         }
@@ -151,11 +155,13 @@ impl Ids {
     pub fn join(&mut self, other: &Self) {
         if let Some(theirs) = &other.0 {
             let lists = Arc::make_mut(self.0.get_or_insert_default());
+            let sorted = (lists.whole.len(), lists.marked.len());
             lists.whole.extend(&theirs.whole);
             lists.marked.extend(&theirs.marked);
             lists.nodes_ids_before = lists.nodes_ids_before.max(theirs.nodes_ids_before);
             lists.stretches.extend_from_slice(&theirs.stretches);
-            lists.sort();
+            lists.sort_after(sorted);
+            lists.sort_stretches();
         }
     }
 
@@ -250,6 +256,10 @@ impl Ids {
         };
         let mut lists = Lists { nodes_ids_before: reader.number()?, ..Lists::default() };
         let counts = [reader.number()?, reader.number()?, reader.number()?];
+        // The cache counts no spare capacity. An id takes over two bytes, so a wrong count reserves little.
+        let bounded = |count: u64| count.min(reader.0.len() as u64 / 2) as usize;
+        lists.whole.reserve_exact(bounded(counts[0]));
+        lists.marked.reserve_exact(bounded(counts[1]));
         let mut time = from_zero();
         for _ in 0..counts[0] {
             let (millis, id) = (time(reader)?, EditId(reader.fixed()?));
@@ -274,31 +284,34 @@ impl Lists {
         self.whole.last().map(|it| it.millis).max(marked).max(self.stretches.last().map(|it| it.end - 1))
     }
 
-    fn sort(&mut self) {
-        let Self { whole, marked, stretches, .. } = self;
-        whole.sort();
-        whole.dedup_by_key(|it| (it.millis, it.id));
-        marked.sort();
-        marked.dedup();
-        stretches.sort_by_key(|it| it.start);
-        melt(stretches, |_| false);
+    /// So many whole ids and marks are in order already.
+    fn sort_after(&mut self, (whole, marked): (usize, usize)) {
+        sort_tail(&mut self.whole, whole, |it| (it.millis, it.id));
+        sort_tail(&mut self.marked, marked, |it| *it);
     }
 
+    fn sort_stretches(&mut self) {
+        self.stretches.sort_by_key(|it| it.start);
+        melt(&mut self.stretches, |_| false);
+    }
+
+    /// Looks only at the ids that may have to go.
     fn bound(&mut self, first_day: u32) {
         let Self { whole, marked, stretches, .. } = self;
-        let mut dropped = Vec::from_iter(whole.extract_if(.., |it| it.day < first_day).map(|it| it.millis));
-        let crowded_out = whole.drain(..whole.len().saturating_sub(MAX_WHOLE_IDS));
+        let old = whole.partition_point(|it| day_of(it.millis) < first_day);
+        let mut dropped =
+            Vec::from_iter(whole.extract_if(..old, |it| it.day < first_day).map(|it| it.millis));
+        let (crowded_out, sorted) = (whole.drain(..whole.len().saturating_sub(MAX_WHOLE_IDS)), marked.len());
         marked.extend(crowded_out.map(|it| Mark::of(it.id, it.millis)));
-        marked.sort();
-        marked.dedup();
+        sort_tail(marked, sorted, |it| *it);
         let expired = marked.partition_point(|it| day_of(it.millis()) < first_day);
         dropped.extend(
             marked.drain(..expired.max(marked.len().saturating_sub(MAX_MARKED_IDS))).map(Mark::millis),
         );
 
         stretches.extend(dropped.into_iter().map(|millis| millis..millis + 1));
-        stretches.sort_by_key(|it| it.start);
-        melt(stretches, |_| false);
+        self.sort_stretches();
+        let Self { whole, marked, stretches, .. } = self;
         if stretches.len() > MAX_STRETCHES {
             let mut worths =
                 Vec::from_iter(stretches.windows(2).map(|it| gaps::worth(&(it[0].end..it[1].start))));
@@ -309,6 +322,15 @@ impl Lists {
         marked.shrink_to_fit();
         stretches.shrink_to_fit();
     }
+}
+
+/// Sorts a list whose first `sorted` elements are in order, and keeps the least of each key.
+/// New ids are nearly always the latest, so this costs the same however long the list is.
+fn sort_tail<T: Ord, K: Ord>(list: &mut Vec<T>, sorted: usize, key: impl Fn(&T) -> K) {
+    let Some(least) = list[sorted..].iter().map(&key).min() else { return };
+    let (start, mut last) = (list[..sorted].partition_point(|it| key(it) < least), None);
+    list[start..].sort();
+    list.extract_if(start.., |it| last.replace(key(it)) == Some(key(it))).for_each(drop);
 }
 
 /// Joins the stretches that touch, and those whose gap is to be closed.
@@ -375,6 +397,20 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn sorting_the_tail_sorts_the_whole(passes in prop::collection::vec(prop::collection::vec((0..30u8, 0..3u8), 0..9), 1..6)) {
+            let (mut list, mut expected) = (Vec::new(), Vec::new());
+            for new in passes {
+                let sorted = list.len();
+                list.extend(&new);
+                sort_tail(&mut list, sorted, |it: &(u8, u8)| it.0);
+                expected.extend(new);
+                expected.sort();
+                expected.dedup_by_key(|it| it.0);
+                prop_assert_eq!(&list, &expected);
+            }
+        }
+
         #[test]
         fn no_id_becomes_new_again(
             passes in prop::collection::vec((prop::collection::vec((0..400u64, any::<bool>()), 0..60), 0..70u32), 1..6),
