@@ -16,7 +16,6 @@ use axum::routing::{any, post};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use trellis_api::{Error, ErrorCode, Founded};
 use trellis_map::{Folder, Obstacle, Place, Way};
@@ -30,7 +29,7 @@ use crate::listener::{Closer, Closing, Listener, Threads};
 use crate::membership::{self, Arrival, Reception};
 use crate::node::budget_for_clients;
 use crate::site::Site;
-use crate::tls::Tls;
+use crate::tls::{Tls, TlsAcceptor};
 use crate::worker::uptime;
 use crate::{Config, grpc, guard};
 

@@ -12,11 +12,13 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::server::{Acceptor, ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{RootCertStore, ServerConfig};
 use serde::Deserialize;
-use tokio_rustls::TlsAcceptor;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
 use trellis_map::Member;
 use trellis_transport::Pem;
 
@@ -46,18 +48,41 @@ struct Certificate {
     expires_unix_seconds: i64,
 }
 
+/// Shakes hands with clients. P-384 would take several times the CPU, so only those get it that offer nothing else.
+#[derive(Clone)]
+pub struct TlsAcceptor {
+    usual: Arc<ServerConfig>,
+    with_p384: Arc<ServerConfig>,
+}
+
+impl TlsAcceptor {
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> std::io::Result<TlsStream<S>> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let offered = start.client_hello().named_groups().unwrap_or_default();
+        let is_usual = self.usual.crypto_provider().kx_groups.iter().any(|it| offered.contains(&it.name()));
+        start.into_stream(if is_usual { &self.usual } else { &self.with_p384 }.clone()).await
+    }
+}
+
 impl Tls {
     pub fn load(files: &TlsFiles, me: &Member) -> Result<Self> {
         let (pem, certificate) = read_and_check(files, me)?;
         let shown = Arc::new(Shown(certificate.into()));
-        let mut server = ServerConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_no_client_auth()
-            .with_cert_resolver(shown.clone());
-        server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        let server = |provider| -> Result<_> {
+            let mut server = ServerConfig::builder_with_provider(provider)
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .with_no_client_auth()
+                .with_cert_resolver(shown.clone());
+            server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+            Ok(Arc::new(server))
+        };
+        let (usual, with_p384) = (server(provider())?, server(provider_with_p384())?);
         Ok(Self {
             for_peers: trellis_transport::Tls::new(&pem)?,
-            for_clients: Arc::new(server).into(),
+            for_clients: TlsAcceptor { usual, with_p384 },
             shown,
         })
     }
@@ -82,8 +107,12 @@ impl ResolvesServerCert for Shown {
     }
 }
 
-#[allow(deprecated, reason = "the transport's choice, for the same reasons")]
 fn provider() -> Arc<CryptoProvider> {
+    Arc::new(trellis_transport::crypto_provider())
+}
+
+#[allow(deprecated, reason = "the transport's choice, for the same reasons")]
+fn provider_with_p384() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 

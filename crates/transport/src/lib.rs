@@ -47,5 +47,5 @@ pub use flow::{EDIT_STREAMS, Flow};
 pub use frame::{Channel, Frame, MAX_FRAME};
 pub use inquiry::Inquirer;
 pub use peer::Traffic;
-pub use tls::Tls;
+pub use tls::{Tls, provider as crypto_provider};
 pub use transport::Transport;

@@ -34,11 +34,11 @@ fn unusable<E: Display>(part: &'static str) -> impl Fn(E) -> StartError {
     move |error| StartError::Tls { part, reason: error.to_string() }
 }
 
-pub(crate) fn provider() -> rustls::crypto::CryptoProvider {
+/// Without P-384. That has no fast code, and a server that has it takes it, whatever either side prefers.
+pub fn provider() -> rustls::crypto::CryptoProvider {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and builds quickly")]
     let mut provider = rustls::crypto::ring::default_provider();
-    // Its own first choice is P-384, for which it has no fast code.
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
     provider
 }
 

@@ -28,7 +28,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 use trellis_api::Overload;
 
@@ -41,6 +40,7 @@ pub use self::usher::Threads;
 use self::usher::{CallExecutor, Usher};
 use crate::admission::{Account, Admission, Connection, Fate, HouseholdId, OpenCall, cost};
 use crate::guard::Verified;
+use crate::tls::TlsAcceptor;
 use crate::worker::uptime;
 
 /// What a client may send on one stream before the node reads any of it.
