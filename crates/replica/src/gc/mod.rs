@@ -13,18 +13,19 @@ pub mod collecting;
 pub mod retired;
 pub mod retiring;
 pub mod stability;
+mod untidy;
 
-use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use trellis_format::FORMAT_5;
-use trellis_lattice::{Cut, Dot, Garbage, Key, Object, Origin, Point, Seen};
+use trellis_lattice::{Cut, Dot, Garbage, Object, Origin, Point, Seen};
 use trellis_mesh::Health;
 
+pub use self::untidy::Untidy;
 use crate::gc::retiring::Retiring;
-use crate::gc::stability::{Mark, Survey};
+use crate::gc::stability::{Mark, Moved, Survey};
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
@@ -43,70 +44,29 @@ const CALM_BEFORE_RETIRING: Duration = Duration::from_secs(3);
 /// While a backlog is merged, an object may have so many times the usual unagreed edits. A catch-up yields to each node's
 /// clients, but no node can put off an entry.
 const PILES_IN_A_MERGE: usize = 8;
-const COLLECTIONS_A_TICK: usize = 64;
 /// Sweeps begin at most this many times in the life of an edit's id.
 const SWEEPS_PER_LIFE: u32 = 32;
 const MILLIS_A_DAY: u64 = 24 * 60 * 60 * 1000;
 
-/// The objects with much garbage. The leader looks at each of them after the cut has moved.
-#[derive(Default)]
-pub struct Untidy {
-    keys: BTreeSet<Key>,
-    /// How far the sweep under way has come.
-    sweep: Option<Bound<Key>>,
-    wants_sweep: bool,
-    next_sweep: Duration,
-    retires_from: Duration,
-    /// The next retirements go on from here, so that an object which cannot be retired holds up no other.
-    last_retired: Option<Key>,
-}
-
-impl Untidy {
-    pub fn keys(&self) -> impl ExactSizeIterator<Item = &Key> {
-        self.keys.iter()
-    }
-
-    pub fn prefetch(&self) {
-        trellis_lattice::prefetch(&self.keys);
-    }
-
-    /// Says whether there was room.
-    pub fn insert(&mut self, key: &Key) -> bool {
-        let has_room = self.keys.len() < MAX_LISTED;
-        self.wants_sweep |= has_room && self.keys.insert(key.clone());
-        has_room
-    }
-
-    /// The next objects to look at.
-    fn sweep(&mut self, now: Duration, every: Duration) -> Vec<Key> {
-        if self.sweep.is_none() && now >= self.next_sweep && std::mem::take(&mut self.wants_sweep) {
-            (self.sweep, self.next_sweep) = (Some(Bound::Unbounded), now + every);
-        }
-        let Some(from) = self.sweep.take() else { return Vec::new() };
-        let keys: Vec<_> =
-            self.keys.range((from, Bound::Unbounded)).take(COLLECTIONS_A_TICK).cloned().collect();
-        self.sweep = keys.get(COLLECTIONS_A_TICK - 1).cloned().map(Bound::Excluded);
-        keys
-    }
-}
-
 impl Replica {
     /// How many objects could be tidied now. A follower keeps its lists only in case it comes to lead.
     pub fn tidying(&self) -> usize {
-        self.group.leading_term().map_or(0, |_| self.crowded.len() + usize::from(self.untidy.sweep.is_some()))
+        self.group.leading_term().map_or(0, |_| self.crowded.len() + usize::from(self.untidy.is_sweeping()))
     }
 
     /// Whether it leads, and will soon have objects to collect.
     pub fn awaits_cut(&self) -> bool {
-        !self.untidy.keys.is_empty() && self.stability.is_ageing() && self.group.leading_term().is_some()
+        self.untidy.keys().len() > 0 && self.stability.is_ageing() && self.group.leading_term().is_some()
     }
 
     pub fn tick_tidying(&mut self, cx: &Context) {
-        // A follower's wish for a sweep stays until it leads.
-        self.untidy.wants_sweep |= self.advance_stability(cx) || !self.is_established_leader();
+        match self.advance_stability(cx) {
+            Moved::Nothing => {}
+            Moved::Index => self.untidy.look_at_undecided(),
+            Moved::Edits => self.untidy.look_at_all(),
+        }
         if !self.is_established_leader() {
-            self.untidy.sweep = None;
-            return;
+            return self.untidy.put_off();
         }
         self.tick_deadlines(cx);
         let due = self.untidy.sweep(cx.now(), cx.settings.limits.edit_id_life / SWEEPS_PER_LIFE);
@@ -172,7 +132,7 @@ impl Replica {
         silent.collect::<Seats>().or(self.undrained())
     }
 
-    fn advance_stability(&mut self, cx: &Context) -> bool {
+    fn advance_stability(&mut self, cx: &Context) -> Moved {
         // One with edits that it does not name is there, but has passed nothing.
         let mark = |it: &Progress| match it.accounted_for {
             true => Mark { seen: it.have.clone(), index: it.copied },
@@ -234,9 +194,7 @@ impl<O: Object> Visit<'_, O> {
     /// Called whenever the object has changed.
     pub fn note_untidiness(&mut self) {
         (self.slot.listed_untidy, self.slot.listed_crowded) = (false, false);
-        if self.slot.object.garbage() == Garbage::None {
-            remove_rare(&mut self.replica.untidy.keys, &self.slot.key);
-        }
+        self.replica.untidy.note_change(&self.slot.key, self.slot.object.garbage() == Garbage::None);
         if !self.has_crowd(self.slot.seen()) {
             remove_rare(&mut self.replica.crowded, &self.slot.key);
         }
@@ -312,18 +270,30 @@ impl<O: Object> Visit<'_, O> {
                 || !dot.is_edit()
                 || self.slot.head.index <= aged.index && self.slot.object.seen(Point::Agreed).has(dot)
         };
-        self.slot.seen().iter().all(is_old) && self.replica.untidy.keys.contains(&self.slot.key)
+        self.slot.seen().iter().all(is_old) && self.replica.untidy.has(&self.slot.key)
     }
 
     pub fn start_collecting(&mut self) {
         // Its edits may have come while another replica led, which did not get to settle them.
         self.consider_tidying();
-        if self.needs_own_entry()
-            && self.cut().is_some()
+        self.cx.counters.sweep_visits += 1;
+        let has_cut = self.cut().is_some();
+        if !has_cut && !self.may_soon_have_cut() {
+            self.replica.untidy.note_look_in_vain(&self.slot.key);
+        }
+        if has_cut
+            && self.needs_own_entry()
             && let Some(leader) = self.leader_state()
         {
             leader.wants_entry = true;
         }
+    }
+
+    /// Whether something short of edits' coming of age may give it one: a fold waits until all have taken the entry that sealed its edits.
+    fn may_soon_have_cut(&mut self) -> bool {
+        let passed = self.replica.stability.cut(self.replica.lives.digest());
+        passed.is_some_and(|(_, index)| self.slot.turn_passed_at(index) < self.slot.head.turn)
+            || self.replica.damage.is_provisional(&self.slot.key)
     }
 
     /// An object that had an entry lately will soon have another, on which the cut can ride.
@@ -391,6 +361,7 @@ impl<O: Object> Visit<'_, O> {
 
 #[cfg(test)]
 mod tests {
+    use trellis_lattice::Key;
     use trellis_lattice::list::Edit;
     use trellis_mesh::NodeId;
 
@@ -479,6 +450,35 @@ mod tests {
             add_items(&mut rig, later_edits);
             assert_eq!(rig.visit().cut().is_some(), is_collected);
         }
+    }
+
+    /// How often the leader looks at its one list in so many seconds, in each of which another list becomes untidy.
+    fn looks_in(rig: &mut Rig, seconds: u64) -> usize {
+        let mut looks = 0;
+        for _ in 0..seconds {
+            rig.wait(1);
+            let (now, replica) = (rig.cx.now(), &mut rig.shard.replica);
+            replica.untidy.insert(&Key::new('l', &now.as_secs().to_string()));
+            if replica.advance_stability(&rig.cx) == Moved::Edits {
+                replica.untidy.look_at_all();
+            }
+            if std::iter::repeat_n((), 4).any(|()| replica.untidy.sweep(now, Duration::ZERO).contains(&key()))
+            {
+                rig.visit().start_collecting();
+                looks += 1;
+            }
+        }
+        looks
+    }
+
+    #[test]
+    fn an_untidy_list_is_left_alone_while_a_seat_is_away_and_until_its_edits_have_aged() {
+        let mut rig = frugal_member(100);
+        rig.set_health(PEER, Health::Down);
+        assert_eq!(looks_in(&mut rig, 60), 1);
+        rig.set_health(PEER, Health::Well);
+        assert_eq!(looks_in(&mut rig, 50), 1);
+        assert!(looks_in(&mut rig, 20) > 0 && rig.visit().cut().is_some());
     }
 
     #[test]

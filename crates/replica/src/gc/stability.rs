@@ -53,6 +53,16 @@ pub struct Survey<'a> {
     pub absent: Seats,
 }
 
+/// What has changed of the cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moved {
+    Nothing,
+    /// Only the index that every replica has applied.
+    Index,
+    /// The edits behind it, or whether and for whom it holds.
+    Edits,
+}
+
 pub struct Stability {
     /// For how long a client may send an edit again after all have it.
     life: Duration,
@@ -148,14 +158,14 @@ impl Stability {
         own.edits().saturating_sub(self.passed_edits).saturating_mul(BYTES_PER_EDIT)
     }
 
-    /// Says whether the cut has moved. Beyond `max_bytes`, it stops waiting for the absent seats.
-    pub fn advance(&mut self, survey: Survey, max_bytes: u64) -> bool {
+    /// Beyond `max_bytes`, it stops waiting for the absent seats.
+    pub fn advance(&mut self, survey: Survey, max_bytes: u64) -> Moved {
         let given_up_before = self.given_up;
         self.given_up = match self.remembered_bytes(&survey.own) > max_bytes {
             true => survey.absent,
             false => self.given_up.and(survey.absent),
         };
-        let before = (self.holds_for, self.passed.index, self.aged.clone());
+        let (held_for, index, aged) = (self.holds_for, self.passed.index, self.aged.clone());
         let is_complete = self.given_up.covers(survey.absent);
         let has_new_life = self.lives.replace(survey.lives) != Some(survey.lives);
         if !is_complete || has_new_life || self.given_up != given_up_before {
@@ -177,7 +187,12 @@ impl Stability {
         while let Some((mark, _)) = self.ageing.pop_front_if(|it| is_due(it, wait(&it.0))) {
             self.aged = mark;
         }
-        before != (self.holds_for, self.passed.index, self.aged.clone())
+        let has_aged = self.holds_for.is_some() && self.aged != aged;
+        match (self.holds_for, self.given_up) != (held_for, given_up_before) || has_aged {
+            true => Moved::Edits,
+            false if self.passed.index != index => Moved::Index,
+            false => Moved::Nothing,
+        }
     }
 
     fn advance_round(&mut self, survey: &Survey) {
