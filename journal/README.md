@@ -66,6 +66,7 @@ These twelve, in this order, explain most of the design.
 | [what-an-entry-carries](what-an-entry-carries.md) | Letting an entry's rows prevail over a replica's, saving an edit that a run of shadows skipped, and recording which origins a list has retired |
 | [own-harm-and-others](own-harm-and-others.md) | Telling a disk's own harm from what it has heard of, lists that were called lost, and the other failures of 40,000 seeds |
 | [flapping-ways-were-marked](flapping-ways-were-marked.md) | Why a way that loses heartbeats is no longer marked as blocked |
+| [absences](absences.md) | Which untidy lists a leader looks at, and where leaders go while a region is away or returns |
 | [waiting-beside-one-harmed-disk](waiting-beside-one-harmed-disk.md) | Waiting for an operator beside one harmed disk |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
@@ -282,6 +283,7 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A longer route closed the window](bug-longer-route-closed-the-window.md)
 - [A pause passed for a full link](bug-pause-passed-for-a-full-link.md)
 - [`edits_behind` missed the edits that waited in a queue](bug-edits-behind-missed-a-queue.md)
+- [Handshakes took P-384](bug-handshakes-took-p384.md)
 - [Small frames ended a gRPC client's connection](bug-small-frames-ended-a-connection.md)
 - [Full links left claims in doubt](bug-full-links-left-claims-in-doubt.md)
 - [A `set` under an erase's token left another copy of an erased add](bug-erases-token-named-no-erased-edit.md)

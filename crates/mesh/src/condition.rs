@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::leading::Stalls;
+use crate::leading::{Absence, Stalls};
 use crate::stumbles::Stumbles;
 
 const SLOW_SYNC: Duration = Duration::from_millis(100);
@@ -28,6 +28,8 @@ pub struct Condition {
     pub stuck: Duration,
     /// It has more requests than it can serve, and not from one list or household alone.
     pub overloaded: bool,
+    /// A good part of its shards are copying what they have missed.
+    pub catching_up: bool,
     pub disk_full: bool,
     pub stopping: bool,
 }
@@ -41,6 +43,7 @@ pub(crate) struct Fitness {
     ailing_until: Duration,
     stumbles: Stumbles,
     pub stalls: Stalls,
+    pub absence: Absence,
 }
 
 impl Fitness {
@@ -56,6 +59,9 @@ impl Fitness {
         self.stalls.note(now, waited);
         if condition.overloaded {
             self.stalls.note_overload(now);
+        }
+        if condition.catching_up {
+            self.absence.note_catching_up(now);
         }
         // Work that spans a pause of the whole process looks stalled, and that pause is already counted.
         let stalled = waited.min(self.stumbles.since_last(now)) >= STALL;
@@ -73,6 +79,7 @@ impl Fitness {
     pub fn note_pause(&mut self, now: Duration, length: Duration) {
         self.stumbles.note(now, length);
         self.stalls.note(now, length);
+        self.absence.note_pause(now, length);
     }
 
     pub fn is_ailing(&self, now: Duration) -> bool {

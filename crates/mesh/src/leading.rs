@@ -19,6 +19,12 @@ pub(crate) fn are_round_trips_due(beats_since_change: u64, receiver: NodeId) -> 
 const STALLS_REMEMBERED_FOR: Duration = Duration::from_secs(40);
 const STALL_PENALTY_MILLIS: u16 = 1000;
 const FULL_LINKS_PENALTY_MILLIS: u16 = 500;
+/// More than the others together.
+const RETURN_PENALTY_MILLIS: u16 = 2000;
+/// A catch-up that begins within this time of an absence, or of the last one, is taken for part of the return.
+const RETURN_GOES_ON_FOR: Duration = Duration::from_secs(5);
+/// A shorter pause is made up for by what waits in the sockets.
+const MIN_ABSENCE: Duration = Duration::from_secs(2);
 const MIN_STALL: Duration = Duration::from_millis(150);
 /// Reports that come closer together are of one stall.
 const BETWEEN_STALLS: Duration = Duration::from_secs(1);
@@ -53,9 +59,60 @@ impl Stalls {
         }
     }
 
+    /// While a peer's backlog is merged every node is short of CPU, and the shards would go from each to the next.
+    pub fn excuse_overload(&mut self) {
+        self.overload = None;
+    }
+
     pub fn penalty_millis(&self, now: Duration) -> u16 {
         if now < self.penalised_until { STALL_PENALTY_MILLIS } else { 0 }
     }
+}
+
+/// A node that has been away has the most to merge, so it is given no shard to lead until it has caught up.
+///
+/// Its peers catch up too, on what it took meanwhile. They keep their shards, or those would all go to the first to finish.
+#[derive(Debug, Default)]
+pub(crate) struct Absence {
+    /// A catch-up until then is part of its return.
+    returns_until: Duration,
+    penalised_until: Duration,
+}
+
+impl Absence {
+    /// No majority is in reach, as after a start.
+    pub fn note(&mut self, now: Duration) {
+        self.returns_until = now + RETURN_GOES_ON_FOR;
+    }
+
+    pub fn note_pause(&mut self, now: Duration, length: Duration) {
+        if length >= MIN_ABSENCE {
+            self.note(now);
+        }
+    }
+
+    pub fn note_catching_up(&mut self, now: Duration) {
+        if now < self.returns_until {
+            self.note(now);
+            self.penalised_until = now + RETURN_GOES_ON_FOR / 2;
+        }
+    }
+
+    /// If most nodes were away, as at a cluster's start, none has more to merge than the others.
+    pub fn end_if_shared(&mut self, returning_peers: usize, peers: usize) {
+        if 2 * returning_peers >= peers {
+            *self = Self::default();
+        }
+    }
+
+    pub fn penalty_millis(&self, now: Duration) -> u16 {
+        if now < self.penalised_until { RETURN_PENALTY_MILLIS } else { 0 }
+    }
+}
+
+/// Whether a node with this cost of leading is catching up after an absence.
+pub(crate) fn is_returning(cost: Duration) -> bool {
+    cost >= Duration::from_millis(RETURN_PENALTY_MILLIS.into())
 }
 
 /// Of a shard's replicas with these costs of leading, those may lead whose cost is about this or less.

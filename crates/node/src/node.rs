@@ -297,6 +297,7 @@ impl Shell for PeerListener {
                 .map(|inbox| inbox.stuck_for())
                 .fold(node.disk.jobs.longest_read(), Duration::max),
             overloaded: node.inboxes.turns_all_away(),
+            catching_up: node.usage.is_merging(),
             disk_full: node.disk.is_full(),
             stopping: *node.phase.borrow() >= Phase::Leaving,
         })

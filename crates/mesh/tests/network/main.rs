@@ -3,6 +3,7 @@
 mod bad_links;
 mod clocks;
 mod failures;
+mod leading;
 mod membership;
 mod relays;
 mod world;

@@ -4,6 +4,8 @@ use std::sync::Mutex;
 
 use trellis_replica::Usage;
 
+const SHARDS_PER_STALE: usize = 16;
+
 pub struct SharedUsage(Mutex<Vec<Usage>>);
 
 impl SharedUsage {
@@ -13,14 +15,18 @@ impl SharedUsage {
 
     /// Whether so much is left of its first catch-up that clients are better served elsewhere.
     pub fn is_catching_up(&self) -> bool {
-        const SHARDS_PER_STALE: usize = 16;
-        let all = self
-            .0
-            .lock()
-            .expect("a panic ends the process")
-            .iter()
-            .fold(Usage::default(), |sum, it| sum + *it);
+        let all = self.sum();
         all.stale_shards * SHARDS_PER_STALE > all.shards
+    }
+
+    /// The same of any catch-up, as after a cut.
+    pub fn is_merging(&self) -> bool {
+        let all = self.sum();
+        all.shards_catching_up * SHARDS_PER_STALE > all.shards
+    }
+
+    fn sum(&self) -> Usage {
+        self.0.lock().expect("a panic ends the process").iter().fold(Usage::default(), |sum, it| sum + *it)
     }
 
     /// Notes one worker's, and gives that of all the others.

@@ -78,8 +78,9 @@ pub struct Host<O> {
     has_news: bool,
     next_to_shrink: usize,
     next_pinned_count: Duration,
-    /// [`Usage::stale_shards`], as of the last count.
+    /// [`Usage::stale_shards`] and [`Usage::shards_catching_up`], as of the last count.
     stale_shards: usize,
+    shards_catching_up: usize,
     next_release: Duration,
     released: Option<BatchId>,
     /// The senders of paged messages that could not be read, until the caller next hands in frames.
@@ -119,6 +120,7 @@ impl<O: Object> Host<O> {
             has_news: true,
             next_to_shrink: 0,
             stale_shards: 0,
+            shards_catching_up: 0,
             next_release: Duration::ZERO,
             released: None,
             malformed: Vec::new(),
@@ -300,6 +302,7 @@ impl<O: Object> Host<O> {
             room_to_remember: self.cx.room_to_remember.0,
             shards: self.cx.open_shards,
             stale_shards: self.stale_shards,
+            shards_catching_up: self.shards_catching_up,
             ..self.cx.long.own()
         };
         if has_counted { usage } else { Usage::UNKNOWN }
@@ -970,6 +973,7 @@ impl<O: Object> Host<O> {
             let replicas = shards.clone().map(|it| &it.replica).filter(|it| it.is_open());
             self.cx.open_shards = replicas.clone().count();
             self.stale_shards = replicas.clone().filter(|it| it.is_in_first_catch_up(&self.cx)).count();
+            self.shards_catching_up = replicas.clone().filter(|it| it.is_catching_up()).count();
             let kept =
                 replicas.clone().filter_map(|it| it.group.log().applied_bytes(it.group.applied()).last());
             self.cx.max_raft_bytes_of_shard =

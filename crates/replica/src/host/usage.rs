@@ -15,6 +15,8 @@ pub struct Usage {
     pub shards: usize,
     /// Those that are getting, for the first time since the start, what they have missed.
     pub stale_shards: usize,
+    /// Those that are getting what they have missed, for whatever reason.
+    pub shards_catching_up: usize,
 }
 
 impl Usage {
@@ -27,6 +29,7 @@ impl Usage {
         room_to_remember: u64::MAX as i128,
         shards: 0,
         stale_shards: 1,
+        shards_catching_up: 0,
     };
 }
 
@@ -42,6 +45,7 @@ impl std::ops::Add for Usage {
             room_to_remember: self.room_to_remember + other.room_to_remember,
             shards: self.shards + other.shards,
             stale_shards: self.stale_shards + other.stale_shards,
+            shards_catching_up: self.shards_catching_up + other.shards_catching_up,
         }
     }
 }
