@@ -78,16 +78,56 @@ At scale 1, 32 cores give 26 µs for each of 1.22 million calls a second. The pr
 
 Memory is not the limit: a prefetched 512 bytes cost 65 ns.
 
+## Where the nodes' time goes
+
+`scripts/profile work` at cdd2ffda, on four cores of a busy machine, so about twice the quiet times. Scale 0.02, the `quick` build. Allocations are from a run at 0.006.
+
+| For a call of the mix, at five nodes | µs | Allocations | |
+|---|---|---|---|
+| Requests: decoding, tokens, admitting, answering | 16.0 | 6.4 | |
+| Ordered operations | 8.8 | 1.9 | 540 µs each |
+| Edits at their peers | 6.1 | 0.2 | |
+| Reads | 6.0 | 4.0 | |
+| Edits at their origin | 5.5 | 1.6 | |
+| Collection | 3.6 | 0.9 | |
+| Cold loads | 2.1 | 0.4 | |
+| Checkpoints | 1.5 | 0.7 | 2.9 in a run with a longer warm-up |
+| Transport | 18.8 | 5.2 | 0.46 cores here, 0.53 at scale 0.006 |
+| Clients' HTTP/2, TLS, sockets | 13.6 | 1.8 | 0.33, 0.42 |
+| Log | 10.6 | 0.5 | 0.26, 0.56 |
+| Sleeps, wake-ups, turns | 6.0 | 0.6 | 0.15, 0.22 |
+| Scrub, chores, other | 2.4 | 1.3 | |
+| **All** | **100.8** | **25.5** | |
+
+Half of it is paid for each beat, whatever that carries: those rows took no more cores at three times the load. Across the rows, the allocator takes 10 µs and `memmove` 5.
+
 ## The generator
 
 | Change | Gain by itself |
 |---|---|
 | One region for each thread | Not measured alone on a quiet machine. It takes 12 µs there, and 20 to 23 were measured on a Xeon. Sending a fifth as often, as a stand-in on that Xeon, gave 22.0 to 15.8, and 1.8 at the nodes |
 | Reading a name's digits by a table | Too small to see. It was done for strictness |
-| Lists stay encoded in the client, and are decoded into memory that is reused | 2.5 and 2.2 µs, in two pairs of runs side by side at scale 0.015, where a message has five calls: 36.2 to 33.7, and 35.0 to 32.7. Not merged yet: the client gets no work on speed while wrong answers are open |
+| Lists stay encoded in the client, and are decoded into memory that is reused | 2.5 and 2.2 µs, in two pairs of runs side by side at scale 0.015, where a message has five calls: 36.2 to 33.7, and 35.0 to 32.7. Replaced by checking the bytes, below |
 
-**The aim of 6 µs is missed.** On a busy machine, `scripts/profile` put what is not sockets at: decoding 31%, the client's pipeline 25%, checking 19%, drafting 16%, counting and freeing 9%.
-Checking is mostly the first touch of a ledger's items, so skipping lists whose bytes are unchanged would save less than it seems, and was not built.
+That left 14 µs. The next steps were timed on four cores of a busy machine, where all code takes about twice as long. Each is one run of the `quick` build at scale 0.02, with a turn of 10 ms for about 60 calls in a message.
+The nodes were the same binary throughout, so the times are scaled to 39.7 µs in their rows for reads, edits, requests and ordered operations.
+
+| Each on top of the last | All | Decode | Check | Pipeline | Draft | Count, free |
+|---|---|---|---|---|---|---|
+| Before | 23.4 | 6.8 | 3.7 | 3.5 | 2.1 | 1.9 |
+| Draw sessions ahead, and prefetch them and their ledgers. Make names without `format!` | 23.5 | 6.5 | 4.0 | 3.4 | **1.8** | 1.9 |
+| Prefetch again, four answers ahead | 21.7 | 6.9 | **2.2** | 3.4 | 1.8 | 1.8 |
+| Check a read from its bytes. Encode calls straight into their batch | 15.8 | **1.5** | 2.1 | 3.3 | 1.7 | 1.8 |
+| A session's next token takes the memory of its last, and is prefetched | 16.1 | 1.6 | 2.3 | 3.5 | 1.6 | 2.0 |
+
+- **Decoding was allocating.** Twenty of 27 allocations were for answers, and each was a cache miss on the allocator's free list. `Listing` borrows the names from the message, and leaves anything unusual to prost. Tests flip every bit, and compare the two.
+- **A prefetch at the draft is gone by the answer,** at least on cores that the nodes share. I had expected one to serve both.
+- **Not cloning a call to encode it gained nothing that shows,** against an estimate of 1.4 µs with cheaper routing. The pipeline's time is cache misses on its table of calls. Routing is about 0.2 µs, and was left alone.
+- **The token's memory gained nothing with a turn of 10 ms,** after which everything is cold. With one thread at 36,000 calls a second and the usual turn, it took the generator's own code from 9.1 to 8.2 µs, in one pair of runs.
+- Skipping lists whose bytes are unchanged was not built. Checking is mostly the first touch of a ledger's items.
+
+So the generator takes 31% less. From the quiet machine's 14 µs that would be about 9.7 with the same messages. A thread now gets 62,500 calls a second in place of 37,500, and larger messages saved 2.5 µs before, so expect 7 to 8.
+**That is an estimate, and the aim of 6 is probably still missed.** What is left is flat: sockets, TLS and HTTP/2 are about 40%, and the rest is mostly cache misses. Next to try are a smaller `Pending` and `Finished`, which are moved whole, and cores that the nodes do not share.
 
 ## What planted wrong answers showed
 
@@ -107,6 +147,7 @@ From format 6 no decrease takes from an increase that it did not see. That only 
 - **Failures by cause.** Leaving out every `session_unreachable` would excuse a node that is merely late. In that run the faults and the lists' edits explained 83 of 84 failures. What they cannot explain counts against the store.
 - **`peak-failure` at scale 0.05** ran once on the quiet machine, at cb2989da, with no violation. The faults explained all 156 `behind`, and 6 calls ended as `unknown`. No claim failed; their p99 was 274 ms, and 496 in the worst ten seconds.
   On a starved machine it had never got past loading its lists.
+- **`backlog-busy`** ran once, shortened to a cut of 120 s, on three regions with a core each at scale 0.008. Its 63,000 edits drained in 11 s, and collection had caught up 14 s after the heal: 19 MB remembered fell to 0.5. No claim failed during the merge, and the cut explained all 3,310 failures.
 - **Cores.** A restarted node inherited the generator's core. Nodes are now confined before each start, so they also size their threads for the cores that they have.
 
 ## Old lists
@@ -117,4 +158,5 @@ Writing stores directly would be far quicker, but would tie the benchmark to one
 ## Counting
 
 - The virtual machine has no counters, so instructions are counted by callgrind, on `measure_hosts`. That example still wrote format 4, and on one shard it spent more on scrubbing than on requests. Now an operation takes 41,477 at five hosts, in the `quick` build. Three runs of one build, on a machine with 200 runnable threads, differed by under 0.01%. A count takes two minutes there, and not the one that was the aim.
-- Allocations were first counted by the processor's breakpoints, which stopped the nodes from keeping up. Probes on the allocator's entry replaced them, and need no change to the product. On a starved machine those too made the nodes shed calls.
+- **A busy machine runs everything up to twice as slowly,** and that changes by the minute. But it slows all code alike. So `scripts/profile --against` scales by the time of a fixed generator's own code. Two runs of one build then agreed within 1%, and within about 5% in each row of 2 µs or more, but for the log's 10%.
+- Allocations were first counted by the processor's breakpoints, which stopped the nodes from keeping up. Probes on the allocator's entry replaced them, and need no change to the product. On a starved machine those too made the nodes shed calls, so they are counted at scale 0.006.

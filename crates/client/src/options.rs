@@ -33,7 +33,7 @@ pub struct Options {
     // journal/lean-door.md.
     #[doc(hidden)]
     pub carrier: Option<crate::Carrier>,
-    // Saves a quarter of the benchmark's CPU. Off, since most callers want a `List`. Turn it on in a pipeline that
+    // Saves a quarter of the generator's CPU. Off, since most callers want a `List`. Turn it on in a pipeline that
     // reads many lists and keeps none. See journal/yardstick.md.
     /// Most reads then have `Finished::encoded_list` in place of their list. An observer turns it off.
     #[doc(hidden)]
