@@ -23,10 +23,12 @@ impl Key {
         &self.0[self.kind().map_or(0, char::len_utf8)..]
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         self.0.as_bytes()
     }
 
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         CompactString::from_utf8(bytes).ok().map(Self)
     }

@@ -108,6 +108,16 @@ pub fn change_in(piece: &[u8]) -> &[u8] {
     &piece[HEADER + 1..]
 }
 
+/// Most are changes.
+#[inline]
+pub fn message_in(piece: &[u8]) -> Result<Message<'_>, Malformed> {
+    let Some(change) = body(piece).strip_prefix(&[CHANGE_TAG]).and_then(Change::read) else {
+        return decode(body(piece));
+    };
+    debug_assert_eq!(decode::<Change>(change_in(piece)).as_ref(), Ok(&change));
+    Ok(Message::Change(change))
+}
+
 /// The pieces of a frame or a log batch. Each is a valid frame or batch by itself.
 pub fn split(mut bytes: &[u8]) -> impl Iterator<Item = Result<(ShardId, &[u8]), Malformed>> {
     std::iter::from_fn(move || {

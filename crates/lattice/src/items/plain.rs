@@ -14,6 +14,8 @@ use crate::{Dot, Origin, Seen};
 
 /// With its dot and size, such a row fits in a [`Few`].
 const MAX_COPIED_BYTES: usize = 56;
+/// To compare takes time in proportion to all that the object remembers, which may be a million ids.
+const MAX_COMPARED_BYTES: u32 = 16 << 10;
 
 impl Items {
     /// Says whether it has merged the change. If not, it has changed nothing.
@@ -27,6 +29,7 @@ impl Items {
         let Ok(row) = Row::read_content(dot, content, Origins(&origins)) else { return false };
         let is_plain = outline.is_plain
             && self.index.is_none()
+            && self.piles.is_small()
             && row.is_plain()
             && !row.is_spent
             && is_name(item)
@@ -36,7 +39,8 @@ impl Items {
         if !is_plain {
             return false;
         }
-        let general = cfg!(debug_assertions).then(|| self.clone());
+        let general =
+            (cfg!(debug_assertions) && outline.heap_bytes <= MAX_COMPARED_BYTES).then(|| self.clone());
         self.work.begin(1);
         self.seen.see(dot);
         self.retired.see(dot);

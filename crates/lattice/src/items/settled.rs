@@ -58,7 +58,7 @@ pub(super) struct Settlement {
 /// All that the common edit needs to know of what is settled.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Outline {
-    /// See [`Forgotten::end`].
+    /// At least [`Forgotten::end`].
     pub ids_end: u64,
     pub heap_bytes: u32,
     pub bought_rows: u32,
@@ -72,11 +72,19 @@ pub(super) struct Outline {
 }
 
 impl Outline {
+    /// It takes time in proportion to the writers.
     #[cold]
-    fn of(whole: &Option<Box<Settled>>, seen: &Points) -> Self {
+    fn exact(whole: &Option<Box<Settled>>, seen: &Points) -> Self {
+        let rough = Self::rough(whole, seen);
+        let ids_end = if rough.is_plain { Settled::or_nothing(whole).forgotten.end() } else { rough.ids_end };
+        Self { ids_end, ..rough }
+    }
+
+    #[cold]
+    fn rough(whole: &Option<Box<Settled>>, seen: &Points) -> Self {
         let settled @ &Settled { has_seal, is_erasing, ref left, .. } = Settled::or_nothing(whole);
         Self {
-            ids_end: settled.forgotten.end(),
+            ids_end: u64::MAX,
             heap_bytes: whole.as_ref().map_or(0, |it| it.heap_bytes().try_into().unwrap_or(u32::MAX)),
             bought_rows: left.bought,
             has_young_id: left.young_id.is_some(),
@@ -90,17 +98,17 @@ impl Outline {
 
 impl Settlement {
     pub fn new(whole: Option<Box<Settled>>, seen: &Points) -> Self {
-        Self { outline: Some(Outline::of(&whole, seen)), whole }
+        Self { outline: Some(Outline::exact(&whole, seen)), whole }
     }
 
     #[inline]
     pub fn outline(&self, seen: &Points) -> Outline {
-        self.outline.unwrap_or_else(|| Outline::of(&self.whole, seen))
+        self.outline.unwrap_or_else(|| Outline::rough(&self.whole, seen))
     }
 
     #[inline]
     pub fn refresh(&mut self, seen: &Points) -> Outline {
-        *self.outline.get_or_insert_with(|| Outline::of(&self.whole, seen))
+        *self.outline.get_or_insert_with(|| Outline::exact(&self.whole, seen))
     }
 }
 

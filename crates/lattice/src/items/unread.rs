@@ -115,7 +115,13 @@ impl Items {
             let is_kept = terms.own.is_some_and(|own| own.seen_whole(item).is_some());
             (is_kept || own_rows > 1).then(|| SeenWhole { item: ItemKey::of(item), seen, is_shown: false })
         };
-        BTreeSet::from_iter(parts.iter().map(|part| part.item)).into_iter().filter_map(whole).collect()
+        match parts {
+            [only] => Vec::from_iter(whole(only.item)),
+            _ => BTreeSet::from_iter(parts.iter().map(|part| part.item))
+                .into_iter()
+                .filter_map(whole)
+                .collect(),
+        }
     }
 
     /// Goes through each origin's rows of the item until one is another's. Also says how many it has passed.

@@ -145,7 +145,8 @@ impl<O: Object> Visit<'_, O> {
     /// pass for retired. But `seen` names it after all of this object's retirements, so only the peers together can show that.
     fn lacks_found_edit_of(&self, seen: &Seen) -> bool {
         let (losses, others) = (&self.replica.losses, self.replica.tenancy.others());
-        !losses.is_empty()
+        !self.slot.seen().covers(seen)
+            && !losses.is_empty()
             && seen.retirements() >= self.slot.seen().retirements()
             && seen.iter().any(|dot| !self.slot.seen().has(dot) && losses.has_turned_up(&self.slot.key, dot))
             && !self.slot.busy.as_ref().is_some_and(|busy| busy.fetching.answered().covers(others))

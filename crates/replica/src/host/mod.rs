@@ -486,7 +486,7 @@ impl<O: Object> Host<O> {
             let read = wire::split(frame).try_for_each(|piece| {
                 let (id, piece) = piece?;
                 if let Some(at) = self.index_of(id) {
-                    messages.push((from, id, piece, wire::decode(wire::body(piece))?));
+                    messages.push((from, id, piece, wire::message_in(piece)?));
                     if let Some(bytes) = self.received_bytes.get_mut(at)
                         && !matches!(messages.last(), Some((.., Message::Repair(it))) if it.is_for_comparing())
                     {

@@ -135,8 +135,9 @@ impl<O: Object> Visit<'_, O> {
     /// The edits that a start replays were paid for when they came.
     #[inline]
     pub(super) fn charge_excess_work(&mut self) {
-        if self.replica.checkpoints.replaying == 0 {
-            self.cx.dear.charge(&self.slot.key, self.slot.object.excess_work(), self.cx.clock.uptime);
+        let work = self.slot.object.excess_work();
+        if !work.is_zero() && self.replica.checkpoints.replaying == 0 {
+            self.cx.dear.charge(&self.slot.key, work, self.cx.clock.uptime);
         }
     }
 

@@ -36,7 +36,7 @@ const KEEP_EARLY: Duration = Duration::from_secs(2);
 /// However many the other shards keep.
 const EARLY_FOR_ANY_SHARD: usize = 32;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change<'a> {
     pub key: Key,
     pub dot: Dot,
@@ -55,8 +55,47 @@ impl<'a> Change<'a> {
     }
 
     pub fn from_bytes(bytes: &'a [u8]) -> Self {
-        wire::decode(bytes).expect("this replica encoded it")
+        Self::read(bytes).unwrap_or_else(|| wire::decode(bytes).expect("this replica encoded it"))
     }
+
+    /// What [`wire::decode`] gives, without the calls through `serde`. None for anything unusual, which is left to that.
+    #[inline]
+    pub fn read(mut bytes: &'a [u8]) -> Option<Self> {
+        let bytes = &mut bytes;
+        let (key, dot, turn) = (Key::from_bytes(take_sized(bytes)?)?, take_dot(bytes)?, take_number(bytes)?);
+        let (mut seen, mut last) = (Seen::NONE, None);
+        for _ in 0..take_number(bytes)? {
+            let dot = take_dot(bytes)?;
+            (last.replace(dot.origin) < Some(dot.origin) && seen.add(dot)).then_some(())?;
+        }
+        Some(Self { key, dot, author: Frontier { turn, seen }, payload: take_sized(bytes)? })
+    }
+}
+
+/// A varint of up to eight bytes.
+#[inline(always)]
+fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..8).map(|nth| 7 * nth) {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+#[inline(always)]
+fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::try_from(take_number(bytes)?).ok()?;
+    bytes.split_off(..length)
+}
+
+#[inline(always)]
+fn take_dot(bytes: &mut &[u8]) -> Option<Dot> {
+    let origin = Origin(u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?));
+    Some(Dot { origin, number: take_number(bytes)? })
 }
 
 /// A change that waits in its object's slot.
@@ -405,5 +444,20 @@ impl<O: Object> Visit<'_, O> {
             self.fetch_for_change(author.map_or(in_reach, |seat| Seats::NONE.with(seat)), oldest.since);
         }
         self.slot.busy().delayed = delayed;
+    }
+}
+
+#[test]
+fn a_change_is_read_as_it_is_decoded_whichever_byte_is_wrong() {
+    let dot = |origin, number| Dot { origin: Origin(origin), number };
+    let author = Frontier { turn: 200, seen: Seen::from_iter([dot(1, 1), dot(2, 1 << 40), dot(3, 70_000)]) };
+    let change = Change { key: crate::rig::key(), dot: dot(2, 1 << 41), author, payload: b"milk" };
+    let bytes = wire::encode(&change);
+    assert_eq!(Change::read(&bytes), Some(change));
+    for (at, byte) in (0..bytes.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+        let mut wrong = bytes.clone();
+        wrong[at] = byte;
+        assert!(Change::read(&wrong).is_none_or(|it| wire::decode(&wrong) == Ok(it)));
+        assert_eq!(Change::read(&bytes[..at]), None);
     }
 }
