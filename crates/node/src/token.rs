@@ -11,6 +11,7 @@
 //! A client may put a prefix such as `needs.` before a token, to send only [a part](part) of it. The version byte makes the
 //! text's first letter, which tells the client whether every node understands that.
 
+use std::cell::RefCell;
 use std::hash::Hasher;
 
 use base64_simd::URL_SAFE_NO_PAD;
@@ -105,6 +106,9 @@ impl Seal {
         if tokens.is_empty() {
             return Ok(Default::default());
         }
+        if !tokens.as_bytes().contains(&b',') && !tokens.as_bytes().contains(&b'.') {
+            return self.open_one(key, tokens).map(Token::without_enclosure);
+        }
         let sure = tokens.split(',').filter(|it| !it.starts_with(MAYBE) && !it.starts_with(CARRIED));
         let mut joined = self.join(key, sure, format)?;
         let mut unsure = tokens.split(',').filter(|it| it.starts_with(MAYBE)).peekable();
@@ -134,10 +138,14 @@ impl Seal {
 
     fn open_part(&self, key: &Key, text: &str) -> Result<Token, BadToken> {
         let mut words = text.rsplit('.');
-        let mut scratch = Scratch::default();
-        let content = self.unseal(&mut scratch, key, words.next().unwrap_or_default())?;
-        let token = Token::read(content).map_err(|_| BadToken::Invalid)?;
+        let token = self.open_one(key, words.next().unwrap_or_default())?;
         words.try_fold(token, part).map(Token::without_enclosure).ok_or(BadToken::Invalid)
+    }
+
+    fn open_one(&self, key: &Key, text: &str) -> Result<Token, BadToken> {
+        Scratch::of_this_thread(|scratch| {
+            Token::read(self.unseal(scratch, key, text)?).map_err(|_| BadToken::Invalid)
+        })
     }
 
     /// The [content](Token::read) of one token that is ours and about this object. A prefix or a comma is `Invalid` here.
@@ -185,6 +193,14 @@ fn checksum(key: &Key, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
 }
 
 impl Scratch {
+    /// `work` must not ask for it again.
+    pub fn of_this_thread<T>(work: impl FnOnce(&mut Self) -> T) -> T {
+        thread_local! {
+            static SCRATCH: RefCell<Scratch> = RefCell::default();
+        }
+        SCRATCH.with_borrow_mut(work)
+    }
+
     fn emptied(&mut self) -> &mut Vec<u8> {
         self.0.clear();
         self.0.shrink_to(MAX_KEPT_BYTES);

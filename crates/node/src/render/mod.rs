@@ -7,8 +7,6 @@
 mod counters;
 mod feed;
 
-use std::cell::RefCell;
-
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use trellis_api::{Error, Joined, Verdict};
 use trellis_lattice::{Key, Malformed, counter, list};
@@ -20,10 +18,6 @@ use crate::call::Call;
 use crate::errors;
 use crate::map::ClusterMap;
 use crate::token::{self, Scratch, Seal};
-
-thread_local! {
-    static SEALING: RefCell<Scratch> = RefCell::default();
-}
 
 /// The key of field 1, when that is a number and when it is a message.
 const FIRST_NUMBER: u8 = 1 << 3;
@@ -332,7 +326,7 @@ impl Fields<'_> {
 
     /// Without a token, a lost one.
     fn token(&mut self, field: u8, seal: &Seal, key: &Key, token: Option<&Token>) {
-        SEALING.with_borrow_mut(|scratch| {
+        Scratch::of_this_thread(|scratch| {
             let sealed = seal.seal_in(scratch, key, token);
             self.header(field, token::text_len(sealed));
             token::write_text(sealed, self.0);

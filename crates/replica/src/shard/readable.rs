@@ -131,3 +131,29 @@ impl<O: Object> Readable<'_, O> {
         self.leaves_unchanged(&bytes)
     }
 }
+
+#[test]
+fn a_view_is_rendered_once_for_each_change_and_counts_as_cached_meanwhile() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    let read = |rig: &mut crate::rig::Rig, text: &str| {
+        let mut out = b"before ".to_vec();
+        let render = |out: &mut Vec<u8>, _, _: &[u8]| std::io::Write::write_all(out, text.as_bytes());
+        Readable(rig.visit()).write_view(&mut out, render).unwrap();
+        String::from_utf8(out).unwrap()
+    };
+    let change = |rig: &mut crate::rig::Rig| {
+        rig.slot.changed = true;
+        rig.visit().finish(&mut Default::default());
+    };
+    change(&mut rig);
+    let bare = rig.cx.cached_bytes;
+    assert_eq!([read(&mut rig, "first"), read(&mut rig, "second")], ["before first"; 2]);
+    assert_eq!(rig.cx.cached_bytes, bare + "first".len());
+    change(&mut rig);
+    assert_eq!((rig.cx.cached_bytes, read(&mut rig, "third")), (bare, "before third".into()));
+    rig.slot.count_as(&mut rig.cx, crate::ShardId(0), 0);
+    assert_eq!(rig.cx.cached_bytes, 0);
+
+    (rig.cx.settings.cache_bytes, rig.cx.cached_bytes) = (1 << 20, 1 << 40);
+    assert_eq!([read(&mut rig, "too"), read(&mut rig, "full")], ["before too", "before full"]);
+}
