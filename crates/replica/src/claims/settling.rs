@@ -87,6 +87,9 @@ impl Replica {
             self.write(cx, &Record::Confirmed(at, late));
         }
         self.commit_directly(at);
+        if at.index > self.group.dispatched {
+            self.group.log().prefetch_command(at.index);
+        }
     }
 
     /// Says whether that is news.

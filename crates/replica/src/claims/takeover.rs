@@ -50,7 +50,12 @@ impl Replica {
     }
 
     pub fn advance_takeover(&mut self, cx: &mut Context, may_open: bool) {
-        let Some(term) = self.group.leading_term() else { return self.leadership = Leadership::default() };
+        let Some(term) = self.group.leading_term() else {
+            if self.leadership.term > 0 {
+                self.leadership = Leadership::default();
+            }
+            return;
+        };
         if self.leadership.term != term {
             let mut inherited = BTreeMap::new();
             for Entry { key, turn, .. } in self.group.unapplied_entries() {

@@ -94,6 +94,8 @@ pub struct Context {
     pub piece: Vec<u8>,
     /// The same, for the frontier that a read shows.
     pub frontier: crate::Frontier,
+    /// Empty, with room for the Raft entries of a log record.
+    pub spare_entries: Vec<crate::raft::raft_log::Logged>,
     pub long_view: LongView,
     pub last_views: LastViews,
     pub grown_views: GrownViews,
@@ -146,6 +148,7 @@ impl Context {
             scratch: Vec::new(),
             frontier: Default::default(),
             last_views: LastViews::default(),
+            spare_entries: Vec::new(),
             piece: Vec::new(),
             long_view: LongView::default(),
             grown_views: GrownViews::default(),

@@ -30,6 +30,8 @@ pub enum Input {
     Change,
     /// An ordered operation, or a message about one.
     Order,
+    /// A poll, which needs nothing of Raft, and of its object only which edits it has.
+    Poll,
     Raft,
     Progress,
     /// The note of how far it has come.
@@ -54,7 +56,8 @@ impl Input {
     pub fn of_message(message: &Message) -> Self {
         match message {
             Message::Change(_) => Self::Change,
-            Message::Offer(_) | Message::Poll(..) | Message::Report(..) => Self::Order,
+            Message::Offer(_) | Message::Report(..) => Self::Order,
+            Message::Poll(..) => Self::Poll,
             Message::Raft(..) | Message::Acked(..) | Message::Confirmed(..) => Self::Raft,
             Message::Progress(..) => Self::Progress,
             _ => Self::Other,
@@ -63,7 +66,7 @@ impl Input {
 
     fn purpose(self) -> Purpose {
         match self {
-            Self::Read => Purpose::View,
+            Self::Read | Self::Poll => Purpose::View,
             Self::Edit | Self::Change => Purpose::Edit,
             _ => Purpose::Anything,
         }
@@ -159,10 +162,11 @@ impl<O> Shard<O> {
                 prefetch(&replica.sources);
                 replica.stability.prefetch();
             }
+            Input::Poll => prefetch(&replica.lives),
             Input::Order | Input::Raft => {
                 prefetch(&replica.lives);
-                prefetch(&replica.standing);
-                prefetch(&replica.group);
+                replica.standing.prefetch_for_raft();
+                replica.group.prefetch_fields();
                 prefetch(&replica.leadership);
                 prefetch(&replica.undecided);
             }

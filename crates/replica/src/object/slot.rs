@@ -212,6 +212,18 @@ impl Busy {
             && self.kept_until.is_none()
     }
 
+    /// Whether nothing but ordered operations could need another look.
+    pub fn has_only_orders(&self) -> bool {
+        self.delayed.is_empty()
+            && self.salvaging_since.is_none()
+            && self.kept_until.is_none()
+            && self.edits.is_empty()
+            && self.readers.is_empty()
+            && self.early.is_empty()
+            && !self.backlog.awaits_room()
+            && !self.fetching.is_about_to_ask()
+    }
+
     /// Whether a request or a change waits on the object.
     pub fn has_waiters(&self) -> bool {
         !self.delayed.is_empty()

@@ -31,6 +31,10 @@ impl<T> EarlyAppends<T> {
 
     /// The first that need wait no longer. Those of an ended term never do, and keep no later one waiting.
     pub fn take_next(&mut self, term: u64, must_wait: impl Fn(&T) -> bool) -> Option<T> {
+        // An emptied tree keeps its root, which is cold.
+        if self.0.is_empty() {
+            return None;
+        }
         let first = self.0.first_entry()?;
         (first.key().0.term < term || !must_wait(first.get())).then(|| first.remove())
     }

@@ -3,23 +3,27 @@
 //! Raft is told that its writes are durable at once. That is safe because nothing that it sends leaves
 //! the host before they are.
 
+mod ready;
+mod steady;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{Config, ProgressState, Raft, RawNode, SnapshotStatus, StateRole, Storage};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use trellis_lattice::{Key, prefetch};
 use trellis_mesh::{Lane, NodeId};
 
 use super::congestion::Congestion;
 use super::early_appends::EarlyAppends;
 use super::log_allowance::LogAllowance;
-use super::raft_log::{Hard, LogEnd, Logged, RaftLog, raft_entry};
+use super::raft_log::{LogEnd, Logged, RaftLog, raft_entry};
 use super::silent_leader::SilentLeader;
 use crate::claims::acks::Acks;
 use crate::claims::entry::{Command, Entry};
-use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::host::paging::Topic;
 use crate::membership::lives::Digest;
@@ -42,11 +46,15 @@ const KINDS: [MessageType; 10] = [
     MessageType::MsgTimeoutNow,
 ];
 
+fn kind_number(kind: MessageType) -> Option<u8> {
+    KINDS.iter().position(|it| *it == kind).map(|number| number as u8)
+}
+
 const MAX_OVERTAKEN: u64 = 64;
 /// At least so many times the usual entries are kept for a seat that is about to need them.
 const KEPT_FOR_CATCH_UP: u64 = 8;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftMessage {
     kind: u8,
     term: u64,
@@ -56,7 +64,7 @@ pub struct RaftMessage {
     reject: Option<u64>,
     /// Comes with a snapshot.
     era: u64,
-    entries: Vec<Logged>,
+    entries: SmallVec<[Logged; 1]>,
     /// Comes with the answers that may make a leader send a snapshot.
     copy: Option<Copying>,
 }
@@ -79,6 +87,38 @@ impl Copying {
 }
 
 impl RaftMessage {
+    /// Takes the entries out of the library's message. None if its kind does not cross the wire.
+    fn of(message: &mut eraftpb::Message) -> Option<Self> {
+        Some(Self {
+            kind: kind_number(message.msg_type)?,
+            term: message.term,
+            at: LogEnd { term: message.log_term, index: message.index },
+            commit: message.commit,
+            reject: message.reject.then_some(message.reject_hint),
+            era: 0,
+            entries: message.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect(),
+            copy: None,
+        })
+    }
+
+    fn for_library(self, kind: MessageType, from: Seat, to: u64) -> eraftpb::Message {
+        let Self { term, at, commit, reject, entries, .. } = self;
+        let entries = entries.into_iter().zip(1..);
+        eraftpb::Message {
+            msg_type: kind,
+            from: raft_id(from),
+            to,
+            term,
+            index: at.index,
+            log_term: at.term,
+            commit,
+            reject: reject.is_some(),
+            reject_hint: reject.unwrap_or(0),
+            entries: entries.map(|(entry, n)| raft_entry(at.index.saturating_add(n), entry)).collect(),
+            ..Default::default()
+        }
+    }
+
     /// The names of its kinds, such as `Raft.Append`.
     pub fn names() -> impl Iterator<Item = String> {
         KINDS.iter().map(|kind| format!("{kind:?}").replacen("Msg", "Raft.", 1))
@@ -120,9 +160,13 @@ fn seat_of(raft_id: u64) -> Option<Seat> {
     Some(Seat(raft_id.checked_sub(1)? as u8))
 }
 
+/// What a claim needs comes first, and is [prefetched](Self::prefetch_fields).
+#[repr(C)]
 pub struct Group {
     node: RawNode<RaftLog>,
-    acks: Acks,
+    last_ready: ready::State,
+    /// The messages of the [short paths](steady) that have yet to be sent.
+    steady: Vec<(Seat, RaftMessage)>,
     /// The last entry with an operation of this replica's. It commits no further by itself, so that a leader can tell from
     /// its log who may know of a later commit than its own.
     coordinated: LogEnd,
@@ -137,14 +181,15 @@ pub struct Group {
     pub unapplied: BTreeSet<u64>,
     /// Entries whose commit the followers must be told of at once. Others ride on the next message.
     awaited: VecDeque<u64>,
+    early: EarlyAppends<(NodeId, Digest, RaftMessage, Duration)>,
+    /// Raft holds entries back that are due, as when the followers have yet to answer in this term.
+    has_unsent_entries: bool,
+    pub(super) silent_leader: SilentLeader,
     congestion: Congestion,
+    acks: Acks,
     awaited_snapshot: Option<u64>,
     snapshot_era: u64,
     append_bytes: u64,
-    early: EarlyAppends<(NodeId, Digest, RaftMessage, Duration)>,
-    pub(super) silent_leader: SilentLeader,
-    /// Raft holds entries back that are due, as when the followers have yet to answer in this term.
-    has_unsent_entries: bool,
     allowances: [LogAllowance; Seat::MOST],
     copies: [Copying; Seat::MOST],
     /// Where the logs of those who have voted for this candidate end.
@@ -157,8 +202,11 @@ impl Group {
         let append_bytes = limits.message_bytes as u64 / 2;
         let mut log = RaftLog::default();
         log.seats = seats as u64;
+        let node = start(log, Seat(0), 0, append_bytes);
         Self {
-            node: start(log, Seat(0), 0, append_bytes),
+            last_ready: ready::State::of(&node.raft),
+            node,
+            steady: Vec::new(),
             append_bytes,
             acks: Acks::default(),
             coordinated: LogEnd::default(),
@@ -183,6 +231,8 @@ impl Group {
     /// Starts Raft afresh on the log as it stands, as a follower.
     pub fn restart(&mut self, seat: Seat) {
         self.node = start(std::mem::take(self.log_mut()), seat, self.dispatched, self.append_bytes);
+        self.last_ready = ready::State::of(self.raft());
+        self.steady.clear();
         self.acks.forget();
         self.awaited.clear();
         self.awaited_snapshot = None;
@@ -273,6 +323,25 @@ impl Group {
     pub fn coordinators_of_uncommitted(&self) -> Seats {
         let uncommitted = (self.raft().raft_log.committed + 1..).map_while(|index| self.log().get(index));
         uncommitted.fold(Seats::NONE, |all, (_, it)| all.or(Command::coordinators(it)))
+    }
+
+    fn propose(&mut self, command: Bytes) {
+        if self.has_steady_followers() {
+            self.propose_steadily(command);
+        } else {
+            self.node.propose(Vec::new(), command.into()).expect("no leader proposes during a handover");
+        }
+    }
+
+    pub fn prefetch_fields(&self) {
+        prefetch(&self.node.raft);
+        prefetch(&self.last_ready);
+        prefetch(&self.steady);
+        prefetch(&self.coordinated);
+        prefetch(&self.unapplied);
+        prefetch(&self.awaited);
+        prefetch(&self.early);
+        prefetch(&self.has_unsent_entries);
     }
 
     pub fn prefetch(&self) {
@@ -403,10 +472,7 @@ impl Replica {
         assert!(self.group.leading_term().is_some(), "invariant: only a leader proposes");
         let (index, committed) = (self.group.next_index(), self.group.raft().raft_log.committed);
         self.group.has_unsent_entries |= !self.group.has_committed_in_term();
-        self.group
-            .node
-            .propose(Vec::new(), wire::encode(command))
-            .expect("no leader proposes during a handover");
+        self.group.propose(cx.bytes(|out| wire::append(out, command)));
         self.election.note_proposal(cx.now());
         self.group.congestion.note_proposal(self.group.term(), index, committed, cx.now());
         // The confirmation of a tentative entry tells of its commit too.
@@ -515,25 +581,12 @@ impl Replica {
             return cx.counters.messages_rejected += 1;
         };
         self.note_rejoined(cx, seat);
-        let RaftMessage { term, at, commit, reject, era, entries, copy, .. } = message;
-        copy.inspect(|copy| self.group.copies[seat.index()] = *copy);
-        let mut message = eraftpb::Message {
-            msg_type: kind,
-            from: raft_id(seat),
-            to: self.group.raft().id,
-            term,
-            index: at.index,
-            log_term: at.term,
-            commit,
-            reject: reject.is_some(),
-            reject_hint: reject.unwrap_or(0),
-            entries: entries
-                .into_iter()
-                .zip(1..)
-                .map(|(entry, n)| raft_entry(at.index.saturating_add(n), entry))
-                .collect(),
-            ..Default::default()
-        };
+        message.copy.inspect(|copy| self.group.copies[seat.index()] = *copy);
+        if kind == MessageType::MsgAppend {
+            return self.on_append(cx, seat, message);
+        }
+        let RaftMessage { term, at, commit, reject, era, .. } = message;
+        let mut message = message.for_library(kind, seat, self.group.raft().id);
         if kind == MessageType::MsgRequestPreVoteResponse && reject.is_none() {
             self.election.note_grant(seat, term, at, cx.now());
         }
@@ -549,8 +602,6 @@ impl Replica {
                 return self.note_longer_log(cx, seat, term, at);
             }
             MessageType::MsgRequestPreVoteResponse if reject.is_none() => self.note_pre_vote(cx, seat, term),
-            // The library would drop all of it. That is common here, since a coordinator may commit before its leader.
-            MessageType::MsgAppend => skip_committed(&mut message, self.group.raft().raft_log.committed),
             // The library stops if it comes to lead with entries that it has yet to hand over for writing.
             MessageType::MsgRequestVoteResponse => self.drive_raft(cx),
             // No follower has more of a term's log than its leader. It would count towards entries yet to come.
@@ -577,18 +628,28 @@ impl Replica {
             }
             _ => {}
         }
-        let is_own = |entry: &eraftpb::Entry| {
-            self.tenancy.seat.is_some_and(|me| Command::coordinators(&entry.data).has(me))
-        };
-        let coordinates = message.entries.iter().any(is_own);
         // It fails only for a message that no peer sends.
         let _ = self.group.node.step(message);
         if kind == MessageType::MsgRequestVoteResponse && reject.is_none() && term == self.group.term() {
             self.group.note_vote(seat, at);
         }
-        if kind == MessageType::MsgAppend
-            && let Some(at) = self.group.log().last_confirmed_through(self.group.next_index() - 1)
-        {
+    }
+
+    fn on_append(&mut self, cx: &mut Context, from: Seat, append: RaftMessage) {
+        let is_own =
+            |command: &[u8]| self.tenancy.seat.is_some_and(|me| Command::coordinators(command).has(me));
+        let coordinates;
+        if self.group.is_steady_append(from, &append) {
+            coordinates = append.entries.iter().any(|(_, command)| is_own(command));
+            self.group.append_steadily(from, append);
+        } else {
+            let mut append = append.for_library(MessageType::MsgAppend, from, self.group.raft().id);
+            // The library would drop all of it. That is common here, since a coordinator may commit before its leader.
+            skip_committed(&mut append, self.group.raft().raft_log.committed);
+            coordinates = append.entries.iter().any(|entry| is_own(&entry.data));
+            let _ = self.group.node.step(append);
+        }
+        if let Some(at) = self.group.log().last_confirmed_through(self.group.next_index() - 1) {
             // It may have overtaken its entry, and the leader is in no hurry to tell of that commit.
             self.commit_directly(at);
         }
@@ -605,7 +666,7 @@ impl Replica {
     /// Logs, sends and applies what Raft has ready.
     pub fn drive_raft(&mut self, cx: &mut Context) {
         while self.tenancy.seat.is_some() {
-            while self.group.node.has_ready() {
+            while self.group.has_ready() {
                 self.take_ready(cx);
             }
             let may_open = self.recover_stranded(cx);
@@ -614,61 +675,9 @@ impl Replica {
                 self.group.raft_mut().mut_prs().iter_mut().for_each(|(_, follower)| follower.resume());
                 self.group.raft_mut().bcast_append();
             }
-            if !self.group.node.has_ready() {
+            if !self.group.has_ready() {
                 return;
             }
-        }
-    }
-
-    fn take_ready(&mut self, cx: &mut Context) {
-        let mut ready = self.group.node.ready();
-        if !ready.snapshot().is_empty() {
-            let metadata = ready.snapshot().get_metadata();
-            let (start, era) =
-                (LogEnd { term: metadata.term, index: metadata.index }, self.group.snapshot_era);
-            cx.counters.snapshots += 1;
-            self.write(cx, &Record::Snapshot { start, era });
-            self.skip_to(start, era);
-        }
-        let mut coordinators = Seats::NONE;
-        for entry in ready.entries() {
-            let seats = Command::coordinators(&entry.data);
-            coordinators = coordinators.or(seats);
-            if self.tenancy.seat.is_some_and(|me| seats.has(me)) {
-                self.group.coordinated = LogEnd { term: entry.term, index: entry.index };
-            }
-        }
-        if let Some(first) = ready.entries().first().map(|entry| entry.index) {
-            assert!(first > self.group.log().hard.commit, "invariant: no committed entry is replaced");
-            let entries: Vec<Logged> =
-                ready.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect();
-            self.group.log_mut().append(first, entries.iter().cloned()).expect("Raft appends without gaps");
-            self.write(cx, &Record::Entries { after: self.group.log().before(first), entries });
-            self.group.appended_in = cx.outbox.newest();
-            self.acknowledge_to(cx, coordinators);
-        }
-        let messages = [ready.take_messages(), ready.take_persisted_messages()];
-        let mut rest = self.group.node.advance(ready);
-        for message in messages.into_iter().flatten().chain(rest.take_messages()) {
-            self.send_raft(cx, message);
-        }
-        let raft = self.group.raft();
-        let hard = Hard { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed };
-        let before = std::mem::replace(&mut self.group.log_mut().hard, hard);
-        if before != hard {
-            assert!(
-                hard.may_follow(before),
-                "invariant: term, vote and commit never go back: {before:?}, {hard:?}"
-            );
-            self.write(cx, &Record::Hard(hard));
-            self.dispatch_committed(cx);
-        }
-        self.group.node.advance_apply();
-        let committed = self.group.awaited.partition_point(|index| *index <= hard.commit);
-        if self.group.leading_term().is_none() {
-            self.group.awaited.clear();
-        } else if self.group.awaited.drain(..committed).count() > 0 {
-            self.group.raft_mut().bcast_append();
         }
     }
 
@@ -690,40 +699,35 @@ impl Replica {
         self.undecided.drain().for_each(|index| _ = self.group.unapplied.remove(&index));
     }
 
-    fn send_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
-        assert!(self.is_rejoined(), "invariant: a replica has no say in Raft until it has rejoined");
-        let (Some(to), Some(kind)) =
-            (seat_of(message.to), KINDS.iter().position(|kind| *kind == message.msg_type))
+    fn send_raft(&mut self, cx: &mut Context, mut from_library: eraftpb::Message) {
+        let (Some(to), Some(mut message)) = (seat_of(from_library.to), RaftMessage::of(&mut from_library))
         else {
             return;
         };
-        let (mut at, mut era) = (LogEnd { term: message.log_term, index: message.index }, 0);
-        if message.msg_type == MessageType::MsgRequestVoteResponse {
-            at = self.group.log().end();
+        if from_library.msg_type == MessageType::MsgRequestVoteResponse {
+            message.at = self.group.log().end();
         }
-        if message.msg_type == MessageType::MsgSnapshot {
+        if from_library.msg_type == MessageType::MsgSnapshot {
             let log = self.group.log();
             let index = self.group.copies[to.index()].snapshot_index(log.start.index, self.group.applied());
-            (at, era) = (log.term(index).map_or(log.start, |term| LogEnd { term, index }), log.era);
+            message.at = log.term(index).map_or(log.start, |term| LogEnd { term, index });
+            message.era = log.era;
             // It is a few bytes. If the follower cannot take it yet, the next probe sends another.
-            self.group.node.report_snapshot(message.to, SnapshotStatus::Failure);
+            self.group.node.report_snapshot(from_library.to, SnapshotStatus::Failure);
         }
+        if from_library.reject || from_library.msg_type == MessageType::MsgHeartbeatResponse {
+            let under_way = self.catch_up.target_index().unwrap_or(0);
+            message.copy = Some(Copying { done: self.copied(), under_way });
+        }
+        self.send_to_seat(cx, to, message);
+    }
+
+    fn send_to_seat(&mut self, cx: &mut Context, to: Seat, message: RaftMessage) {
+        assert!(self.is_rejoined(), "invariant: a replica has no say in Raft until it has rejoined");
         if !cx.reaches(self.tenancy.node(to)) {
-            return self.group.node.report_unreachable(message.to);
+            return self.group.node.report_unreachable(raft_id(to));
         }
-        let is_acknowledgement = message.msg_type == MessageType::MsgAppendResponse;
-        let is_answer = message.reject || message.msg_type == MessageType::MsgHeartbeatResponse;
-        let copy = || Copying { done: self.copied(), under_way: self.catch_up.target_index().unwrap_or(0) };
-        let message = RaftMessage {
-            copy: is_answer.then(copy),
-            kind: kind as u8,
-            term: message.term,
-            at,
-            commit: message.commit,
-            reject: message.reject.then_some(message.reject_hint),
-            era,
-            entries: message.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect(),
-        };
+        let is_acknowledgement = KINDS[usize::from(message.kind)] == MessageType::MsgAppendResponse;
         let message = Message::Raft(self.lives.digest(), self.with_epoch(message));
         if is_acknowledgement {
             // A giant entry is a backlog by itself. Were its acknowledgement dropped for that, it would cross again.

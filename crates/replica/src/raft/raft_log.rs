@@ -64,6 +64,12 @@ impl RaftLog {
 
     pub fn prefetch_end(&self) {
         self.entries.back().map(trellis_lattice::prefetch);
+        self.confirmed.back().map(trellis_lattice::prefetch);
+    }
+
+    pub fn prefetch_command(&self, index: u64) {
+        const MAX_BYTES: usize = 512;
+        self.get(index).inspect(|(_, it)| trellis_lattice::prefetch(&it[..it.len().min(MAX_BYTES)]));
     }
 
     /// Whether Raft could start on it.
@@ -79,24 +85,35 @@ impl RaftLog {
     /// Says whether it is new, and kept.
     pub fn confirm(&mut self, at: LogEnd, late: Seats) -> bool {
         // After an accepted loss, an index may have a second entry.
-        if let Ok(place) = self.confirmed.binary_search_by_key(&at.index, |it| it.0.index)
+        if let Ok(place) = self.place_of_confirmation(at.index)
             && self.confirmed[place].0 < at
         {
             self.confirmed.remove(place);
         }
-        let place = self.confirmed.binary_search_by_key(&at.index, |it| it.0.index).err();
+        let place = self.place_of_confirmation(at.index).err();
         let place = place.filter(|_| at.index <= self.end().index + MAX_CONFIRMED_AHEAD);
         place.inspect(|place| self.confirmed.insert(*place, (at, late))).is_some()
     }
 
     pub fn confirmation(&self, at: LogEnd) -> Option<Seats> {
-        let (known, late) =
-            self.confirmed[self.confirmed.binary_search_by_key(&at.index, |it| it.0.index).ok()?];
+        let (known, late) = self.confirmed[self.place_of_confirmation(at.index).ok()?];
         (known == at).then_some(late)
     }
 
     pub fn last_confirmed_through(&self, index: u64) -> Option<LogEnd> {
-        Some(self.confirmed[self.confirmed.partition_point(|it| it.0.index <= index).checked_sub(1)?].0)
+        let place = self.place_of_confirmation(index).map_or_else(|next| next.checked_sub(1), Some)?;
+        Some(self.confirmed[place].0)
+    }
+
+    /// As a binary search gives it. That would wait for memory at each step, and the place is nearly always at the end.
+    fn place_of_confirmation(&self, index: u64) -> Result<usize, usize> {
+        const NEAR_THE_END: usize = 4;
+        let mut last = self.confirmed.iter().enumerate().rev().take(NEAR_THE_END);
+        match last.find(|(_, it)| it.0.index <= index) {
+            Some((place, it)) if it.0.index == index => Ok(place),
+            Some((place, _)) => Err(place + 1),
+            None => self.confirmed.binary_search_by_key(&index, |it| it.0.index),
+        }
     }
 
     fn trim_confirmations(&mut self) {
@@ -262,6 +279,18 @@ mod tests {
         let count =
             |low, most| log().entries(low, 9, most, GetEntriesContext::empty(false)).ok().map(|it| it.len());
         assert_eq!([count(5, 99), count(6, 0), count(6, 8), count(6, 99)], [None, Some(1), Some(2), Some(3)]);
+    }
+
+    #[test]
+    fn a_confirmation_is_found_at_any_distance_from_the_end() {
+        let (mut log, at) = (log(), |index| LogEnd { term: 2, index });
+        assert!([20, 10, 30, 12, 28, 14, 16, 18].iter().all(|index| log.confirm(at(*index), Seats::NONE)));
+        for index in 8..33 {
+            let expected = log.confirmed.binary_search_by_key(&index, |it| it.0.index);
+            assert_eq!(log.place_of_confirmation(index), expected);
+        }
+        let through = |index| log.last_confirmed_through(index).map(|it| it.index);
+        assert_eq!([9, 10, 29, 99].map(through), [None, Some(10), Some(28), Some(30)]);
     }
 
     #[test]

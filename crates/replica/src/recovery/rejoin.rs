@@ -199,6 +199,12 @@ pub struct Standing {
 }
 
 impl Standing {
+    pub fn prefetch_for_raft(&self) {
+        trellis_lattice::prefetch(&self.rejoined);
+        trellis_lattice::prefetch(&self.is_little_known);
+        trellis_lattice::prefetch(&self.stranded);
+    }
+
     pub fn anew(&mut self) {
         let Self { disk, first_disk_of, may_lack_earlier_edits, .. } = *self;
         let past = std::mem::take(&mut self.past);
