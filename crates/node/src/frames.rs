@@ -4,13 +4,13 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use trellis_lattice::Malformed;
 use trellis_mesh::{Lane, NodeId};
-use trellis_replica::{Output, ShardId, is_urgent, split};
-use trellis_transport::{Channel, EDIT_STREAMS, Flow, Frame, Writes};
+use trellis_replica::split;
+use trellis_transport::{Channel, Frame};
 
 use crate::admission::HouseholdId;
 use crate::call::Call;
 use crate::node::{Node, Phase};
-use crate::worker::{Asker, Event, Inboxes, Sorter, uptime};
+use crate::worker::{Asker, Event, Sorter, uptime};
 
 /// From host to host.
 pub const CORE: Channel = Channel(0);
@@ -23,60 +23,8 @@ pub const MEMBERSHIP: Channel = Channel(3);
 /// Empty. Its sender is about to stop, so calls had better be passed on to other replicas.
 const STOPPING: Channel = Channel(4);
 
-/// Urgent messages share a frame while it fits one datagram, so that none waits for a packet that it is not in.
-const URGENT_FRAME_BYTES: usize = 1100;
-
-/// Each worker that a frame concerns looks through all of it.
-const MAX_JOINED_BYTES: usize = 32 << 10;
-
-/// Takes the hosts' frames. Short ones to the same peer are joined first, since a frame costs as much as many messages.
-pub fn queue<'a>(node: &Node, mut outputs: impl Iterator<Item = &'a mut Output>, writes: &mut Writes) {
-    let Some(Output { frames, .. }) = outputs.next() else { return };
-    for (to, lane, frame) in outputs.flat_map(|output| output.frames.drain(..)) {
-        match frames.iter_mut().rfind(|last| (last.0, last.1) == (to, lane)) {
-            Some((.., last)) if last.len() + frame.len() <= MAX_JOINED_BYTES => {
-                last.extend_from_slice(&frame)
-            }
-            _ => frames.push((to, lane, frame)),
-        }
-    }
-    for (to, lane, frame) in frames.drain(..) {
-        split_by_flow(lane, frame, |flow, part| _ = node.transport.queue(to, flow, CORE, part, writes));
-    }
-}
-
-/// Cuts a host's frame into frames that need not wait for each other when a packet is lost.
-fn split_by_flow(lane: Lane, frame: Vec<u8>, mut send: impl FnMut(Flow, Vec<u8>)) {
-    match lane {
-        Lane::Bulk => send(lane.into(), frame),
-        Lane::Live => {
-            let stream_of = |shard: ShardId| shard.0 as usize % EDIT_STREAMS;
-            let mut lengths = [0; EDIT_STREAMS];
-            split(&frame).flatten().for_each(|(shard, piece)| lengths[stream_of(shard)] += piece.len());
-            let mut parts = lengths.map(Vec::with_capacity);
-            split(&frame)
-                .flatten()
-                .for_each(|(shard, piece)| parts[stream_of(shard)].extend_from_slice(piece));
-            let parts = parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty());
-            parts.for_each(|(stream, part)| send(Flow::Edits(stream), part));
-        }
-        Lane::Order => {
-            let (mut urgent, mut rest) = (Vec::new(), Vec::new());
-            for (_, piece) in split(&frame).flatten() {
-                if !is_urgent(piece) {
-                    rest.extend_from_slice(piece);
-                    continue;
-                }
-                if !urgent.is_empty() && urgent.len() + piece.len() > URGENT_FRAME_BYTES {
-                    send(Flow::Urgent, std::mem::take(&mut urgent));
-                }
-                urgent.extend_from_slice(piece);
-            }
-            let parts = [(Flow::Urgent, urgent), (lane.into(), rest)];
-            parts.into_iter().filter(|(_, part)| !part.is_empty()).for_each(|(flow, part)| send(flow, part));
-        }
-    }
-}
+/// Frames are joined until each worker gets about this much, which is what it merges at a time.
+const JOINED_BYTES_A_WORKER: usize = 4 << 10;
 
 pub fn append_call(calls: &mut Vec<u8>, ticket: u64, household: HouseholdId, call: &Call) {
     postcard::to_io(&(ticket, household, call), calls).expect("a call can be written to memory");
@@ -91,13 +39,10 @@ pub fn tell_of_stop(node: &Node, peer: NodeId) {
     node.transport.send(peer, Lane::Live, STOPPING, Bytes::new());
 }
 
-/// Returns answers to send back, if some calls found no room.
+/// Takes a frame that is not [`CORE`]. Returns answers to send back, if some calls found no room.
 pub fn deliver(node: &Node, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed> {
     let inboxes = &*node.inboxes;
-    let Frame { from, lane, channel, ref payload } = *frame;
-    if channel == CORE {
-        return deliver_to_hosts(inboxes, from, lane, payload).map(|()| None);
-    }
+    let Frame { from, channel, ref payload, .. } = *frame;
     if channel == STOPPING {
         inboxes.tell_all(|| Event::Stopping(from));
         return Ok(None);
@@ -119,16 +64,43 @@ pub fn deliver(node: &Node, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed>
     }
 }
 
-/// Nodes may have different numbers of workers, so one frame may concern several here. Each skips the others' parts.
-fn deliver_to_hosts(inboxes: &Inboxes, from: NodeId, lane: Lane, frame: &Bytes) -> Result<(), Malformed> {
-    let mut concerned = SmallVec::<[bool; 32]>::from_elem(false, inboxes.all().len());
-    for piece in split(frame) {
-        concerned[piece?.0.host(inboxes.all().len())] = true;
+/// Takes [`CORE`] frames that have arrived together, from one peer and in one lane.
+pub fn deliver_to_hosts(node: &Node, mut frames: &[Frame]) {
+    let inboxes = node.inboxes.all();
+    while let Some(&Frame { from, lane, .. }) = frames.first() {
+        let parts = split_by_worker(&mut frames, inboxes.len(), || node.malformed_frames.note(from));
+        for (inbox, part) in inboxes.iter().zip(parts).filter(|(_, part)| !part.is_empty()) {
+            inbox.post(Event::Frame { from, lane, frame: part.into() });
+        }
     }
-    for (inbox, _) in inboxes.all().iter().zip(concerned).filter(|(_, concerned)| *concerned) {
-        inbox.post(Event::Frame { from, lane, frame: frame.clone() });
+}
+
+/// Takes the first few `frames`, and gives each worker's messages as one frame.
+///
+/// They are copied while this core has them in its cache. So a worker reads only its own bytes, and pins no packets.
+fn split_by_worker(
+    frames: &mut &[Frame],
+    workers: usize,
+    mut note_malformed: impl FnMut(),
+) -> SmallVec<[Vec<u8>; 16]> {
+    let mut lengths = SmallVec::<[usize; 16]>::from_elem(0, workers);
+    let (mut sound, mut bytes) = (SmallVec::<[&[u8]; 32]>::new(), 0);
+    while bytes < workers * JOINED_BYTES_A_WORKER
+        && let Some(Frame { payload, .. }) = frames.split_off_first()
+    {
+        if split(payload).any(|piece| piece.is_err()) {
+            note_malformed();
+            continue;
+        }
+        split(payload).flatten().for_each(|(shard, piece)| lengths[shard.host(workers)] += piece.len());
+        sound.push(payload);
+        bytes += payload.len();
     }
-    Ok(())
+    let mut parts: SmallVec<_> = lengths.into_iter().map(Vec::with_capacity).collect();
+    for (shard, piece) in sound.into_iter().flat_map(split).flatten() {
+        Vec::extend_from_slice(&mut parts[shard.host(workers)], piece);
+    }
+    parts
 }
 
 fn deliver_calls(
@@ -167,4 +139,21 @@ fn calls_and_tokens_match_their_fixtures() {
             Some(trellis_fixtures::Sample { meaning: format!("{token:?}"), encoded_again })
         },
     );
+}
+
+#[test]
+fn each_worker_gets_its_own_messages_in_order_and_nothing_of_a_malformed_frame() {
+    let piece = |shard: u8, body: u8| [1, 0, 0, 0, shard, 0, body];
+    let frame = |payload: &[u8]| Frame {
+        from: NodeId(1),
+        lane: Lane::Live,
+        channel: CORE,
+        payload: Bytes::copy_from_slice(payload),
+    };
+    let cut_short = &[piece(0, 9), piece(1, 9)].concat()[..13];
+    let frames = [&[piece(0, 1), piece(1, 2)].concat()[..], cut_short, &piece(0, 3)].map(frame);
+    let (mut rest, mut malformed) = (&frames[..], 0);
+    let parts = split_by_worker(&mut rest, 2, || malformed += 1);
+    assert_eq!(parts[..], [[piece(0, 1), piece(0, 3)].concat(), piece(1, 2).to_vec()]);
+    assert_eq!((rest.len(), malformed), (0, 1));
 }

@@ -241,17 +241,32 @@ struct PeerListener {
     reach: Mutex<ReachLog>,
 }
 
-impl Shell for PeerListener {
-    fn receive(&self, frame: Frame) {
-        let Some(node) = self.node.get() else { return };
+impl PeerListener {
+    fn deliver(node: &Node, frame: &Frame) {
         let delivered = match frame.channel {
             frames::MEMBERSHIP => node.membership.deliver(frame.from, &frame.payload).map(|()| None),
-            _ => frames::deliver(node, &frame),
+            _ => frames::deliver(node, frame),
         };
         match delivered {
             Ok(None) => {}
             Ok(Some(refusals)) => _ = node.transport.send(frame.from, frame.lane, frames::ANSWERS, refusals),
             Err(_) => node.malformed_frames.note(frame.from),
+        }
+    }
+}
+
+impl Shell for PeerListener {
+    fn receive(&self, frame: Frame) {
+        self.receive_all(&[frame]);
+    }
+
+    fn receive_all(&self, frames: &[Frame]) {
+        let Some(node) = self.node.get() else { return };
+        for run in frames.chunk_by(|a, b| (a.from, a.lane, a.channel) == (b.from, b.lane, b.channel)) {
+            match run[0].channel {
+                frames::CORE => frames::deliver_to_hosts(node, run),
+                _ => run.iter().for_each(|frame| Self::deliver(node, frame)),
+            }
         }
     }
 

@@ -19,6 +19,8 @@ use crate::udp::{Path, Port};
 /// Keeps one send within the 64 KiB that UDP allows.
 const MAX_PACKETS_PER_SEND: usize = 40;
 const READ_BYTES: usize = 64 << 10;
+/// Packets that arrive together share allocations of about this size. One that waits for an earlier one keeps no more.
+pub(crate) const SHARED_BYTES: usize = 6 << 10;
 
 /// A path may drop packets of over 1,280 bytes without a word, and TCP would send the same segment for ever. This must
 /// come before the socket connects or accepts, and then holds in both directions.
@@ -84,8 +86,9 @@ impl Carrier {
     }
 
     pub fn max_packets_per_send(&self) -> usize {
+        // No packet of a send may be longer than its first. The tunnel gathers packets anyway, and so can fill each.
         let port = self.port.as_ref().filter(|_| self.uses_udp);
-        port.map_or(usize::MAX, |port| port.max_packets_per_send()).min(MAX_PACKETS_PER_SEND)
+        port.map_or(1, |port| port.max_packets_per_send()).min(MAX_PACKETS_PER_SEND)
     }
 
     /// All `packets` but the last are `packet_bytes` long. Call it only while [`drain`](Self::drain) says yes.
@@ -142,11 +145,13 @@ impl Carrier {
 pub(crate) struct TunnelReader {
     socket: OwnedReadHalf,
     buffer: BytesMut,
+    /// The next few whole packets, each after its length.
+    packets: BytesMut,
 }
 
 impl TunnelReader {
     pub fn new(socket: OwnedReadHalf) -> Self {
-        Self { socket, buffer: BytesMut::new() }
+        Self { socket, buffer: BytesMut::new(), packets: BytesMut::new() }
     }
 
     /// Waits for more bytes, and says how many came. Nothing is lost if it is cancelled.
@@ -158,11 +163,25 @@ impl TunnelReader {
         }
     }
 
-    /// A copy, so that a packet which waits for an earlier one does not keep the whole buffer.
     pub fn next_packet(&mut self) -> Option<BytesMut> {
-        let (length, rest) = self.buffer.split_first_chunk()?;
-        let packet = BytesMut::from(rest.get(..u16::from_be_bytes(*length).into())?);
-        self.buffer.advance(size_of::<u16>() + packet.len());
+        if self.packets.is_empty() {
+            let mut end = 0;
+            while end < SHARED_BYTES
+                && let Some(bytes) = whole_packet_bytes(&self.buffer[end..])
+            {
+                end += bytes;
+            }
+            self.packets = BytesMut::from(&self.buffer[..end]);
+            self.buffer.advance(end);
+        }
+        let mut packet = self.packets.split_to(whole_packet_bytes(&self.packets)?);
+        packet.advance(size_of::<u16>());
         Some(packet)
     }
+}
+
+/// What the first packet takes with its length, if all of it is there.
+fn whole_packet_bytes(tunnel: &[u8]) -> Option<usize> {
+    let bytes = size_of::<u16>() + usize::from(u16::from_be_bytes(*tunnel.first_chunk()?));
+    (bytes <= tunnel.len()).then_some(bytes)
 }

@@ -39,6 +39,11 @@ pub struct Pem {
 pub trait Shell: Send + Sync + 'static {
     fn receive(&self, frame: Frame);
 
+    /// Takes frames that have arrived together.
+    fn receive_all(&self, frames: &[Frame]) {
+        frames.iter().for_each(|frame| self.receive(frame.clone()));
+    }
+
     /// The thread that reads packets has run out of them. The one exception to the rule: sleeping here
     /// for a millisecond or two lets it read more with each wake-up.
     fn before_waiting(&self) {}

@@ -28,6 +28,7 @@ use crate::udp::Path;
 
 /// After reading this much at once, let the thread's other tasks run.
 const FAIR_SHARE: usize = 16 << 10;
+const USUAL_ARRIVALS: usize = 16;
 const NEVER: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Connection {
@@ -113,17 +114,21 @@ impl Connection {
         path: Option<Path>,
         packets: impl Iterator<Item = BytesMut>,
     ) {
-        let (mut arrivals, mut writes) = (Vec::new(), Writes::default());
+        let (mut arrivals, mut writes) = (Vec::with_capacity(USUAL_ARRIVALS), Writes::default());
         if let Err(error) = self.drive(|session, now| session.receive(now, path, packets, &mut arrivals)) {
             self.end(Err(error));
         }
+        let mut frames = Vec::with_capacity(arrivals.len());
         for arrival in arrivals {
             match arrival {
-                Arrival::Frame(flow, envelope) => hub.deliver(flow, envelope, &mut writes),
+                Arrival::Frame(flow, envelope) => {
+                    frames.extend(hub.open_or_relay(flow, envelope, &mut writes))
+                }
                 Arrival::Heartbeat(heartbeat) => hub.deliver_heartbeat(self.node, &heartbeat),
                 Arrival::Retired => hub.peer(self.node).line.retire(self),
             }
         }
+        hub.shell.receive_all(&frames);
     }
 
     /// Closes it, with whatever it has not delivered.

@@ -169,11 +169,16 @@ impl Hub {
         }
     }
 
-    /// Takes an envelope that has arrived, for this node or to be relayed.
-    pub fn deliver(self: &Arc<Self>, flow: Flow, mut envelope: Envelope, writes: &mut Writes) {
+    /// Relays an envelope that has arrived, or gives its frame if it is for this node.
+    pub fn open_or_relay(
+        self: &Arc<Self>,
+        flow: Flow,
+        mut envelope: Envelope,
+        writes: &mut Writes,
+    ) -> Option<Frame> {
         if envelope.onward.is_empty() {
             let Envelope { origin, channel, payload, .. } = envelope;
-            return self.shell.receive(Frame { from: origin, lane: flow.lane(), channel, payload });
+            return Some(Frame { from: origin, lane: flow.lane(), channel, payload });
         }
         let next = envelope.onward.remove(0);
         if self.routes.load().contains_key(&next) {
@@ -181,6 +186,7 @@ impl Hub {
             next.counters.relayed_frames.fetch_add(1, Relaxed);
             self.pass(&next, flow, envelope, writes);
         }
+        None
     }
 
     fn pass(self: &Arc<Self>, next: &Arc<Peer>, flow: Flow, envelope: Envelope, writes: &mut Writes) -> bool {

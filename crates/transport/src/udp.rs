@@ -13,6 +13,7 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::runtime::Handle;
 
+use crate::carrier::SHARED_BYTES;
 use crate::hub::Hub;
 use crate::quic::{Token, token_of};
 
@@ -88,8 +89,14 @@ impl Port {
             });
             for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
                 let path = Path { remote: meta.addr, local: meta.dst_ip };
-                for packet in buffer[..meta.len].chunks(meta.stride.max(1)) {
-                    packets.extend(token_of(packet).map(|token| (token, path, packet.into())));
+                let stride = meta.stride.max(1);
+                for mut shared in
+                    buffer[..meta.len].chunks(SHARED_BYTES.next_multiple_of(stride)).map(BytesMut::from)
+                {
+                    while !shared.is_empty() {
+                        let packet = shared.split_to(stride.min(shared.len()));
+                        packets.extend(token_of(&packet).map(|token| (token, path, packet)));
+                    }
                 }
             }
             // Each connection takes all its packets at once, and so acknowledges them together.

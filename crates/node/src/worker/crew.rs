@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
-use trellis_transport::Writes;
 
 use super::Worker;
 use super::inbox::{Inbox, Reliever};
@@ -88,20 +87,27 @@ impl Node {
         by: Reliever,
         beat: Duration,
     ) -> bool {
-        let (mut writes, mut begun) = (Writes::default(), SmallVec::<[_; 8]>::new());
+        let (sender, mut begun) = (&self.inboxes.sender, SmallVec::<[_; 8]>::new());
+        // Off the beat, threads turn at different times, and none is worth waiting for.
+        let is_on_beat = self.inboxes.crowd.keeps(beat + BEAT);
+        let send = |may_wait| {
+            if may_wait { sender.send_if_due(&self.transport) } else { sender.send(&self.transport) }
+        };
+        sender.begin_turn();
         self.inboxes.dozers.begin_turn();
         self.disk.log.begin_turn();
-        own.into_iter().for_each(|own| own.worker.wait().lock().begin_turn(own, &mut writes));
+        own.into_iter().for_each(|own| own.worker.wait().lock().begin_turn(own));
         for inbox in others.filter(|inbox| inbox.is_relieved(by, beat)) {
             if let Some(mut worker) = lock_or_end_relief(inbox, by, beat)
                 && (!inbox.is_empty() || worker.patience().is_zero())
             {
-                worker.begin_turn(inbox, &mut writes);
+                worker.begin_turn(inbox);
                 begun.push(inbox);
             }
         }
         self.disk.log.end_turn();
-        drop(writes);
+        sender.end_turn();
+        send(is_on_beat);
         self.inboxes.dozers.end_turn();
         let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
         for inbox in begun {
@@ -109,6 +115,7 @@ impl Node {
                 inbox.end_relief(by, beat);
             }
         }
+        send(is_on_beat && rests);
         rests
     }
 }

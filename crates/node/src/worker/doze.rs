@@ -129,6 +129,7 @@ impl Doze {
         if now >= alarm {
             (self.beat, self.reading_since) = (beat, Some(now));
         }
-        self.stands_in
+        // One that was roused only writes its answers. If it then waited for its sockets, it would wake once more.
+        self.stands_in || now < alarm
     }
 }

@@ -6,11 +6,9 @@
 
 use smallvec::SmallVec;
 use trellis_replica::{BatchId, Output};
-use trellis_transport::Writes;
 
 use super::Inboxes;
 use super::requests::bytes_of;
-use crate::frames;
 
 /// Rendering an answer costs about as much as copying this many bytes.
 const BYTES_AN_ANSWER: usize = 1024;
@@ -32,11 +30,10 @@ impl Inboxes {
             }
             inbox.post_synced(batch);
         }
-        let mut writes = Writes::default();
-        if let Some(node) = helped.first().map(|worker| worker.node.clone()) {
-            frames::queue(&node, helped.iter_mut().map(|worker| &mut worker.output), &mut writes);
+        helped.iter_mut().for_each(|worker| self.sender.add(&mut worker.output));
+        if let Some(worker) = helped.first() {
+            self.sender.send(&worker.node.transport);
         }
-        drop(writes);
         for mut worker in helped {
             worker.take_output();
             worker.send_replies();

@@ -27,6 +27,7 @@ use super::doze::Dozers;
 use super::pace::{Crowd, smooth};
 use super::replies::Asker;
 use super::report::Report;
+use super::sender::Sender;
 use crate::admission::{Account, Shares, Turnstile};
 use crate::call::{Call, Unopened};
 use crate::memory::QueueLimits;
@@ -331,6 +332,7 @@ pub struct Inboxes {
     pub crowd: Crowd,
     pub(super) crew: CrewSize,
     pub dozers: Dozers,
+    pub(super) sender: Sender,
 }
 
 impl Inboxes {
@@ -343,6 +345,7 @@ impl Inboxes {
             crowd: Crowd::default(),
             crew: CrewSize::new(workers),
             dozers: Dozers::default(),
+            sender: Sender::default(),
         }
     }
 

@@ -19,6 +19,7 @@ mod peer_answers;
 mod replies;
 mod report;
 mod requests;
+mod sender;
 mod sessions;
 mod short_read;
 mod stand_in;
@@ -39,7 +40,6 @@ use trellis_api::Overload;
 use trellis_lattice::{AnyObject, Key, prefetch};
 use trellis_mesh::{Lane, NodeId, Peers};
 use trellis_replica::{Output, PREFETCHED, ShardId};
-use trellis_transport::Writes;
 
 use self::calls::Calls;
 pub use self::doze::Doze;
@@ -59,7 +59,6 @@ use self::tickets::{Pending, Tickets};
 pub use self::usage::SharedUsage;
 use self::waiting::Waiting;
 use crate::admission::{Loads, Shedding};
-use crate::frames;
 use crate::map::ClusterMap;
 use crate::memory::QueueLimits;
 use crate::node::Node;
@@ -172,7 +171,8 @@ impl Worker {
         let worker = inbox.worker.get_or_init(|| Mutex::new(self));
         let mut member = crew::Member::new(&node, index);
         loop {
-            inbox.wait(if member.relieves_any() { Duration::ZERO } else { patience });
+            let is_needed = member.relieves_any() || node.inboxes.sender.has_frames();
+            inbox.wait(if is_needed { Duration::ZERO } else { patience });
             let next_beat = beat_after(uptime());
             let rests = member.take_turns(next_beat - BEAT);
             member.plan(next_beat - BEAT, rests);
@@ -282,8 +282,8 @@ impl Worker {
         }
     }
 
-    fn hand_on(&mut self, writes: &mut Writes) {
-        frames::queue(&self.node, [&mut self.output].into_iter(), writes);
+    fn hand_on(&mut self) {
+        self.node.inboxes.sender.add(&mut self.output);
         self.take_output();
         self.keep_deadlines();
         self.send_replies();

@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use trellis_replica::BatchId;
-use trellis_transport::Writes;
 
 use super::inbox::{Event, Inbox};
 use super::{Worker, lanes, uptime};
@@ -25,7 +24,7 @@ pub struct Spent {
 }
 
 impl Worker {
-    pub(super) fn begin_turn(&mut self, inbox: &Inbox, writes: &mut Writes) {
+    pub(super) fn begin_turn(&mut self, inbox: &Inbox) {
         let (began, mut events) = (uptime(), std::mem::take(&mut self.events));
         inbox.begin_work(began);
         inbox.take_events(&mut events);
@@ -52,7 +51,7 @@ impl Worker {
         self.host.set_clock(self.node.clock());
         self.host.flush_without_timers(&mut self.output);
         self.hand_to_log();
-        self.end_work(inbox, writes);
+        self.end_work(inbox);
         self.spent.first_half = uptime() - began;
     }
 
@@ -72,7 +71,7 @@ impl Worker {
         if !rests {
             self.hand_to_log();
         }
-        self.end_work(inbox, &mut Writes::default());
+        self.end_work(inbox);
         let took = self.spent.first_half + (uptime() - began);
         self.spent.other_work = took.saturating_sub(self.spent.live + self.spent.requests);
         inbox.note_turn(took);
@@ -115,7 +114,7 @@ impl Worker {
     pub(super) fn release_synced(&mut self, inbox: &Inbox) {
         if let Some(batch) = inbox.take_synced() {
             self.release(batch);
-            self.hand_on(&mut Writes::default());
+            self.hand_on_freed();
             self.node.inboxes.dozers.rouse();
         }
     }
@@ -126,11 +125,21 @@ impl Worker {
     }
 
     /// A sync that ends during the work wakes nobody, so this must let out what it has freed.
-    fn end_work(&mut self, inbox: &Inbox, writes: &mut Writes) {
-        self.hand_on(writes);
+    fn end_work(&mut self, inbox: &Inbox) {
+        self.hand_on();
         if let Some(batch) = inbox.end_work() {
             self.release(batch);
-            self.hand_on(writes);
+            self.hand_on_freed();
         }
+    }
+
+    /// What has waited for a sync waits for no other thread.
+    fn hand_on_freed(&mut self) {
+        let (sender, has_frames) = (&self.node.inboxes.sender, !self.output.frames.is_empty());
+        sender.add(&mut self.output);
+        if has_frames {
+            sender.send(&self.node.transport);
+        }
+        self.hand_on();
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 const NUMBER_BYTES: usize = 6;
 const HEADER_BYTES: usize = NUMBER_BYTES + 3;
@@ -15,17 +15,26 @@ pub(super) const PART_BYTES: usize = 1140;
 /// A message that this many later ones have overtaken is dropped, since it may be a duplicate.
 const REMEMBERED: u64 = 1 << 16;
 const MAX_INCOMPLETE: usize = 256;
+const BUFFER_BYTES: usize = 8 << 10;
 
-pub(super) fn cut(number: u64, kind: u8, message: &[u8]) -> impl Iterator<Item = Bytes> {
+/// The datagrams are written to `buffer`, and share its allocation with those before them.
+pub(super) fn cut(
+    number: u64,
+    kind: u8,
+    message: &[u8],
+    buffer: &mut BytesMut,
+) -> impl Iterator<Item = Bytes> {
     let parts = message.len().div_ceil(PART_BYTES).max(1);
     let parts = u8::try_from(parts).expect("only short messages go as datagrams");
     (0..parts).map(move |part| {
         let bytes = message.chunks(PART_BYTES).nth(part.into()).unwrap_or_default();
-        let mut datagram = Vec::with_capacity(HEADER_BYTES + bytes.len());
-        datagram.put_uint_le(number, NUMBER_BYTES);
-        datagram.put_slice(&[kind, part, parts]);
-        datagram.put_slice(bytes);
-        datagram.into()
+        if !buffer.try_reclaim(HEADER_BYTES + bytes.len()) {
+            *buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        }
+        buffer.put_uint_le(number, NUMBER_BYTES);
+        buffer.put_slice(&[kind, part, parts]);
+        buffer.put_slice(bytes);
+        buffer.split().freeze()
     })
 }
 
@@ -81,7 +90,9 @@ mod tests {
             sent in vec(vec(any::<u8>(), 0..4000), 0..8),
             places in vec(any::<u16>(), 64),
         ) {
-            let once = (0..).zip(&sent).flat_map(|(kind, message)| cut(u64::from(kind) * 30, kind, message));
+            let once = (0..).zip(&sent).flat_map(|(kind, message)| {
+                Vec::from_iter(cut(u64::from(kind) * 30, kind, message, &mut BytesMut::new()))
+            });
             let mut twice: Vec<_> = places.into_iter().zip(once.flat_map(|it| [it.clone(), it])).collect();
             twice.sort();
             let mut assembler = Assembler::default();
@@ -94,7 +105,8 @@ mod tests {
     #[test]
     fn a_duplicate_is_dropped_even_after_it_is_forgotten() {
         let mut assembler = Assembler::default();
-        let mut arrives = |number| cut(number, 0, b"hi").all(|it| assembler.take(it).is_some());
+        let mut arrives =
+            |number| cut(number, 0, b"hi", &mut BytesMut::new()).all(|it| assembler.take(it).is_some());
         assert_eq!([5, 3 * REMEMBERED, 5, 2 * REMEMBERED].map(&mut arrives), [true, true, false, true]);
         assert_eq!(assembler.delivered.len(), 2);
     }

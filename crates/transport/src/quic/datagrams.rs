@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::assembly::cut;
 use super::feedback::Fate;
@@ -57,6 +57,7 @@ struct Flight {
 #[derive(Default)]
 pub(super) struct Datagrams {
     next_number: u64,
+    buffer: BytesMut,
     fresh: Vec<Datagram>,
     /// These wait for room. A burst that overflowed a queue would do so again, for ever, if it left as it did before.
     lost: VecDeque<Datagram>,
@@ -69,13 +70,14 @@ pub(super) struct Datagrams {
 
 impl Datagrams {
     /// The datagrams of a message that the caller sends itself, once.
-    pub fn cut<'a>(&mut self, kind: Kind, message: &'a [u8]) -> impl Iterator<Item = Bytes> + use<'a> {
+    pub fn cut(&mut self, kind: Kind, message: &[u8]) -> impl Iterator<Item = Bytes> {
         self.next_number += 1;
-        cut(self.next_number, kind as u8, message)
+        cut(self.next_number, kind as u8, message, &mut self.buffer)
     }
 
     pub fn push(&mut self, kind: Kind, message: &[u8]) {
-        let parts = self.cut(kind, message);
+        self.next_number += 1;
+        let parts = cut(self.next_number, kind as u8, message, &mut self.buffer);
         self.fresh.extend(parts.map(|bytes| Datagram { bytes, kind, has_arrived: false.into() }));
     }
 
@@ -92,9 +94,13 @@ impl Datagrams {
             self.fresh.push(datagram);
         }
         let due = self.repeats.partition_point(|(at, ..)| *at <= now);
-        let repeats: Vec<_> = self.repeats.drain(..due).map(|(_, copies, it)| (copies, it)).collect();
-        let mut bytes = 0;
-        for (copies, datagram) in self.fresh.drain(..).map(|it| (copies, Arc::new(it))).chain(repeats) {
+        self.leaving.reserve(self.fresh.len() + due);
+        let (mut fresh, mut due, mut bytes) =
+            (self.fresh.drain(..).map(|it| (copies, Arc::new(it))), 0..due, 0);
+        while let Some((copies, datagram)) = fresh
+            .next()
+            .or_else(|| due.next().and_then(|_| self.repeats.pop_front()).map(|(_, copies, it)| (copies, it)))
+        {
             bytes += datagram.bytes.len();
             send(datagram.bytes.clone());
             if copies > 1 {

@@ -69,6 +69,8 @@ pub(crate) struct Session {
     carrier: Carrier,
     streams: Streams,
     datagrams: Datagrams,
+    /// Kept for its capacity.
+    urgent_frame: Vec<u8>,
     assembler: Assembler,
     congestion: Congestion,
     losses: Losses,
@@ -104,6 +106,7 @@ impl Session {
             streams: Streams::open(&mut quic.connection)
                 .ok_or_else(|| io::Error::other("it allows too few streams"))?,
             datagrams: Datagrams::default(),
+            urgent_frame: Vec::new(),
             assembler: Assembler::default(),
             congestion: Congestion::new(now, quic.connection.rtt()),
             losses: Losses::default(),
@@ -134,7 +137,11 @@ impl Session {
     }
 
     pub fn wants_compression(&self, now: Instant) -> bool {
-        self.congestion.is_long() && self.losses.copies(now) > 1 && !self.packing.is_on(now)
+        let copies = self.losses.copies(now);
+        let is_short_of_room = self.congestion.is_full() || self.packing.is_recent(now);
+        self.congestion.is_long()
+            && (copies > 2 || copies > 1 && is_short_of_room)
+            && !self.packing.is_on(now)
     }
 
     /// The frame leaves with a later `flush`.
@@ -278,13 +285,13 @@ impl Session {
 
     /// Hands the library what is to leave now, and says how many bytes that is.
     fn feed(&mut self, now: Instant, room: usize) -> usize {
-        let (urgent_room, mut frame, mut urgent) = (self.congestion.urgent_room(), Vec::new(), 0);
+        let (urgent_room, mut urgent) = (self.congestion.urgent_room(), 0);
         while urgent < urgent_room
             && let Some(mut next) = self.backlog.pop_urgent()
         {
-            frame.clear();
-            urgent += next.read(usize::MAX, &mut frame);
-            self.datagrams.push(Kind::Frame, &frame);
+            self.urgent_frame.clear();
+            urgent += next.read(usize::MAX, &mut self.urgent_frame);
+            self.datagrams.push(Kind::Frame, &self.urgent_frame);
         }
         // On a full link, copies would only push out what else there is.
         let is_lagging = self.is_lagging(now);
