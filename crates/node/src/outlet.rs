@@ -49,6 +49,19 @@ impl Part {
         self.bytes
     }
 
+    /// Whether it is short, or fills so little of its buffer that a copy would free most of that.
+    pub fn is_worth_copying(&self) -> bool {
+        const LONG_BYTES: usize = 4 << 10;
+        self.len() < LONG_BYTES.max(self.memory() / 3)
+    }
+
+    /// The listener charges for the bytes. What the buffer has to spare stays charged here, until they are dropped.
+    pub fn into_uncopied(mut self) -> Bytes {
+        let spare = self.memory().saturating_sub(self.len());
+        self.hold.iter_mut().for_each(|hold| hold.resize(spare));
+        Bytes::from_owner(self)
+    }
+
     /// Its last `bytes`.
     pub fn tail(self, bytes: usize) -> Self {
         Self { bytes: self.bytes.slice(self.bytes.len() - bytes..), ..self }
@@ -56,6 +69,12 @@ impl Part {
 
     fn memory(&self) -> usize {
         self.hold.as_ref().map_or(0, Hold::bytes)
+    }
+}
+
+impl AsRef<[u8]> for Part {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 

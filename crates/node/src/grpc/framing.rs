@@ -10,13 +10,14 @@ use std::task::{Context, Poll, ready};
 use axum::body::{Body, BodyDataStream};
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::Response;
+use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt};
-use hyper::body::{Body as HttpBody, Frame};
+use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use tonic::Status;
 use trellis_api::Error;
 
 use crate::admission::{Account, Hold};
-use crate::outlet::{MESSAGE_BYTES, Part};
+use crate::outlet::Part;
 use crate::{door, errors};
 
 const HEADER_BYTES: usize = 5;
@@ -74,7 +75,7 @@ impl Incoming {
         if messages.is_empty() && !rest.is_empty() { Err(errors::cut_short()) } else { Ok(messages) }
     }
 
-    fn append(&mut self, chunk: Option<Result<bytes::Bytes, axum::Error>>) -> Result<(), Error> {
+    fn append(&mut self, chunk: Option<Result<Bytes, axum::Error>>) -> Result<(), Error> {
         let Some(chunk) = chunk.transpose().map_err(|_| errors::cut_short())? else {
             self.has_ended = true;
             return Ok(());
@@ -122,24 +123,26 @@ pub fn respond(messages: impl Stream<Item = Result<Vec<Part>, Error>> + Send + '
 
 struct Outgoing<S> {
     messages: Option<Pin<Box<S>>>,
-    /// What is left of a message that was too long to copy.
+    /// What is left of the latest message.
     parts: VecDeque<Part>,
 }
 
 impl<S: Stream<Item = Result<Vec<Part>, Error>>> HttpBody for Outgoing<S> {
-    type Data = bytes::Bytes;
+    type Data = Bytes;
     type Error = Infallible;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Self::Data>, Infallible>>> {
-        if let Some(part) = self.parts.pop_front() {
-            return Poll::Ready(Some(Ok(Frame::data(part.into_bytes()))));
+        if !self.parts.is_empty() {
+            let long = self.parts.pop_front_if(|part| !part.is_worth_copying());
+            let chunk = long.map_or_else(|| self.copy_parts(&[]), Part::into_uncopied);
+            return Poll::Ready(Some(Ok(Frame::data(chunk))));
         }
         let Some(messages) = &mut self.messages else { return Poll::Ready(None) };
         let frame = match ready!(messages.as_mut().poll_next(context)) {
-            Some(Ok(parts)) => Frame::data(self.begin(parts).into()),
+            Some(Ok(parts)) => Frame::data(self.begin(parts)),
             end => {
                 self.messages = None;
                 let mut trailers = HeaderMap::new();
@@ -154,21 +157,37 @@ impl<S: Stream<Item = Result<Vec<Part>, Error>>> HttpBody for Outgoing<S> {
         };
         Poll::Ready(Some(Ok(frame)))
     }
+
+    /// The length of the next chunk, if that is at hand. The listener then sends it in one write with the last.
+    fn size_hint(&self) -> SizeHint {
+        let mut hint = SizeHint::new();
+        hint.set_lower(self.bytes_to_copy().max(self.parts.front().map_or(0, |part| part.len())) as u64);
+        hint
+    }
 }
 
 impl<S> Outgoing<S> {
-    /// The header, joined with as much of the message as is cheap to copy.
-    fn begin(&mut self, mut parts: Vec<Part>) -> Vec<u8> {
-        let length = |parts: &[Part]| parts.iter().map(|part| part.len()).sum::<usize>();
-        let header = (length(&parts) as u32).to_be_bytes();
-        if let Some(first_long) = parts.iter().position(|part| part.len() > 2 * MESSAGE_BYTES) {
-            self.parts = parts.split_off(first_long).into();
+    fn begin(&mut self, parts: Vec<Part>) -> Bytes {
+        let [a, b, c, d] = (parts.iter().map(|part| part.len()).sum::<usize>() as u32).to_be_bytes();
+        self.parts = parts.into();
+        self.copy_parts(&[0, a, b, c, d])
+    }
+
+    fn bytes_to_copy(&self) -> usize {
+        self.parts.iter().take_while(|part| part.is_worth_copying()).map(|part| part.len()).sum()
+    }
+
+    /// Joins the next parts that are worth copying to `start`.
+    fn copy_parts(&mut self, start: &[u8]) -> Bytes {
+        let mut chunk = Vec::with_capacity(start.len() + self.bytes_to_copy());
+        chunk.extend_from_slice(start);
+        while let Some(part) = self.parts.pop_front_if(|part| part.is_worth_copying()) {
+            chunk.extend_from_slice(&part);
         }
-        let mut start = Vec::with_capacity(HEADER_BYTES + length(&parts));
-        start.push(0);
-        start.extend_from_slice(&header);
-        parts.iter().for_each(|part| start.extend_from_slice(part));
-        start
+        if self.parts.is_empty() {
+            self.parts = VecDeque::new();
+        }
+        chunk.into()
     }
 }
 
@@ -178,6 +197,7 @@ mod tests {
     use trellis_api::ErrorCode;
 
     use super::*;
+    use crate::outlet::MESSAGE_BYTES;
 
     async fn read(bytes: Vec<u8>, chunk_bytes: usize) -> Result<Vec<Vec<u8>>, ErrorCode> {
         let chunks: Vec<_> = bytes.chunks(chunk_bytes).map(|it| Ok::<_, Infallible>(it.to_vec())).collect();

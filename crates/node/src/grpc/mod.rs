@@ -28,7 +28,8 @@ use tower::ServiceExt;
 use trellis_api::request::Call;
 use trellis_api::{Error, Overload};
 
-use self::framing::{Incoming, respond};
+use self::framing::Incoming;
+pub(crate) use self::framing::respond;
 use self::pileup::Pileup;
 pub use self::standard::health_while_starting;
 use crate::admission::{OpenCall, cost};
