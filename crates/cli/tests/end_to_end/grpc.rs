@@ -238,6 +238,38 @@ fn a_pipeline_answers_each_request_once_and_a_bad_one_spoils_no_other() {
 }
 
 #[test]
+fn a_pipelines_tokens_are_checked_and_heeded_whether_the_door_or_a_worker_opens_them() {
+    let cluster = Cluster::healthy();
+    // A worker opens the short ones.
+    for copies in [1, 2, 50] {
+        let (list, other) = (cluster.list(), cluster.list());
+        block_on(async {
+            let mut west = connect(&cluster, WEST).await;
+            let mut tokens = Vec::new();
+            for name in [&list.name, &list.name, &other.name] {
+                let added = patiently(async || west.add(add(name, "milk")).await).await;
+                tokens.push(vec![added.token; copies].join(","));
+            }
+            let calls = [&tokens[2], &tokens[0][1..], &tokens[0]].map(|token| {
+                let (list, token) = (list.name.clone(), token.to_string());
+                let read = ReadRequest { list: list.clone(), token: token.clone(), ordered: false };
+                let (id, item) = (new_id(), "milk".into());
+                let remove = RemoveRequest { list, token, id, item, only_seen: true, ..Default::default() };
+                [Some(Call::Read(read)), Some(Call::Remove(remove))]
+            });
+            for (tag, answer) in pipeline(&mut west, calls.concat()).await {
+                match (tag, &answer) {
+                    (1..=4, Answer::Error(error)) => assert_eq!(error.code(), ErrorCode::Invalid),
+                    (5, Answer::Shown(_)) | (6, Answer::Edited(_)) => {}
+                    _ => panic!("request {tag} got {answer:?}"),
+                }
+            }
+        });
+        list.settles_on(json!({"milk": 1}));
+    }
+}
+
+#[test]
 fn of_rival_claims_on_one_pipeline_exactly_one_wins() {
     let cluster = Cluster::healthy();
     let list = cluster.list();

@@ -165,7 +165,7 @@ async fn a_messages_parts_leave_in_one_piece_and_their_buffers_stay_charged_unti
     assert_eq!(Vec::from_iter(pieces.iter().map(Buf::remaining)), [39_105, PIECE_BYTES, 7]);
     assert_eq!(pieces[0].slices[3].as_ptr(), uncopied);
     assert!(admission.usage().bytes - idle >= 2 * (39_000 + PIECE_BYTES));
-    let mut sent = Vec::new();
+    let mut sent = Vec::<u8>::new();
     for mut piece in pieces {
         while piece.has_remaining() {
             let mut slices = [IoSlice::new(&[]); 3];
