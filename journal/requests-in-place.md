@@ -44,6 +44,18 @@ The hand parser knows five calls, and leaves anything unusual to the generated c
 and from 1.2 to 0.9 on the slice. Other processes disturbed both later runs and calls were shed, so the sockets' whole row says little: about 6% less. Parts under 4 KiB are still copied.
 Sending each part as a frame of its own would have been simpler, but costs a system call for each worker.
 
+## The whole, old and new in turn
+
+Runs of eight seconds at the busy node, without `perf`. The figures are the nodes' µs a call. None had a failed call or a violation.
+
+| | Before | With 1 | With 1 and 2 |
+|---|---|---|---|
+| Stream, scale 0.05 | 30.8, 34.3, 29.0 | 31.1, 34.0, 33.8 | 29.8, 32.6, 29.4 |
+| Unary gRPC, 0.01 | 98.5, 108.5 | | 98.1, 106.2 |
+| HTTP/1.1, 0.008 | 137.7, 177.5 | | 133.1, 174.3 |
+
+**No gain in the whole stands out from this noise**, which is as the earlier try found. The builds also differ by some unrelated commits, and none has the short read that step 1 allows.
+
 ## What failed
 
 | Tried | Result |
