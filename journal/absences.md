@@ -36,7 +36,8 @@ That rides on the cost that heartbeats carry anyway, so it needs no new format.
 Two simpler rules were wrong. To penalise every node that catches up would hit all five, since the others copy the absent one's edits, and the first to finish would get all the shards.
 To ignore the overload of any node that catches up would leave a slow node its shards for ever.
 
-The first version gave one node all the shards at a cluster's start in three runs of three, where that had happened in one of four. All nodes are then returning. So the penalty ends if half of a node's peers have it too.
+The first version gave one node all the shards at a cluster's start in three runs of three, where that had happened in one of four. All nodes are then returning. So the penalty ends if half of a node's peers have it too. One start in three was then so.
+The shards of a new cluster are thus often led from one or two nodes, with or without this rule, until they are handed on over a minute or two.
 
 The rule is tested on the mesh alone (`crates/mesh/tests/network/leading.rs`). No run here was overloaded, so what it saves in failed calls was not measured.
 

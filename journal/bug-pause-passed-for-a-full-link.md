@@ -43,6 +43,7 @@ No link of the 900 holds frames back for more than twice the pauses and the roun
 | Claim p99, from 3 s on | 938 ms | 573 ms |
 | Failed calls | none | one `unknown` |
 
+A second run, on a later build and a quieter machine, gave 502 ms, 442 ms and no failure. The one `unknown` was not traced.
 At scale 0.005 the least window carries nearly all the traffic, and the first figure was 1,073 before.
 
 ## What is left
