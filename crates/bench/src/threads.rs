@@ -8,7 +8,8 @@ use crate::population::{Region, Side};
 
 /// A thread that calls every region sends small messages, at up to 20 µs a call. One that is nearly full sends late.
 const CALLS_PER_THREAD: f64 = 35_000.0;
-/// One that calls a single region should take 7 to 8 µs. At 80% of a core it falls a second behind at times, so this is under half.
+/// One that calls a single region should take 7 to 8 µs, so this is under half a core. At 80% it falls a second
+/// behind at times.
 const CALLS_PER_REGIONAL_THREAD: f64 = 62_500.0;
 /// With fewer, a thread might own no household at all.
 const FEWEST_LISTS_PER_THREAD: f64 = 50.0;
