@@ -155,6 +155,9 @@ From format 6 no decrease takes from an increase that it did not see. That only 
 A month at a tenth of the peak's rate is 80 billion edits. The slice's lists need 25 billion of them, since a lent list gets the past of a household that opens sessions, and none keeps over a million ids.
 Writing stores directly would be far quicker, but would tie the benchmark to one build's format. So the edits are sent, and the ids all bear today's date.
 
+The largest run so far is at scale 0.0005, on four cores of a busy machine. Its 12.6 million edits took 795 s to send, with the nodes' CPU as the limit, so scale 0.02 would take nine hours there.
+No call failed, there was no violation, and the five nodes' folders held 255 MB. But 100 calls made 143 cold loads, and a call wrote 34 KB to the stores, where the slice has 4.7 and under 1 KB. The cause was not traced, and a cache of 137 MiB is far from the peak's.
+
 ## Counting
 
 - The virtual machine has no counters, so instructions are counted by callgrind, on `measure_hosts`. That example still wrote format 4, and on one shard it spent more on scrubbing than on requests. Now an operation takes 41,477 at five hosts, in the `quick` build. Three runs of one build, on a machine with 200 runnable threads, differed by under 0.01%. A count takes two minutes there, and not the one that was the aim.
