@@ -60,6 +60,8 @@ These twelve, in this order, explain most of the design.
 | [outbox-has-one-truth](outbox-has-one-truth.md) | An outbox decides in its store, and binds an edit to the last view |
 | [own-edits-as-spans](own-edits-as-spans.md) | A session's own edits, as spans of dots |
 | [remembering-ids](remembering-ids.md) | Remembering ids |
+| [old-ids-beside-the-row](old-ids-beside-the-row.md) | Keeping a month-old list as small as a new one |
+| [what-the-store-writes](what-the-store-writes.md) | Where the store's 3.6 KB for an edit come from |
 | [seeds-of-lost-outcomes](seeds-of-lost-outcomes.md) | Six failing seeds, traced |
 | [seen-by-the-answers](seen-by-the-answers.md) | Judging "seen" by the answers |
 | [two-seeds-of-counting](two-seeds-of-counting.md) | Two seeds of 0a842926 that looked like miscounts |

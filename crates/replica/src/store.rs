@@ -35,6 +35,9 @@ pub fn purge_row(shard: u32) -> Row {
     Row { table: Table::Bases, key: [&shard.to_be_bytes()[..], &[0]].concat(), value: None }
 }
 
+/// A row of [`Table::Outcomes`] whose value starts with this time never expires.
+pub const LASTING: u64 = 1 << 62;
+
 /// A short hash of a key. It is stored apart from the key's row, and so outlives it.
 pub fn fingerprint(key: &[u8]) -> u16 {
     xxh3_64(key) as u16

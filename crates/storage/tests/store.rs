@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use trellis_replica::IdTimes;
-use trellis_replica::store::{Row, Store, Table};
+use trellis_replica::store::{LASTING, Row, Store, Table};
 use trellis_storage::{DataFolder, Identity, LogOptions, ObjectStore, StoreError, StoreOptions};
 
 const TABLES: [Table; 3] = [Table::Objects, Table::Outcomes, Table::Bases];
@@ -380,6 +380,21 @@ fn expired_outcomes_go_even_from_a_shard_that_is_never_written_again() {
     let rewritten = it.store.stats().rewritten_bytes;
     it.store.tidy().unwrap();
     assert_eq!(it.store.stats().rewritten_bytes, rewritten);
+}
+
+#[test]
+fn rows_that_never_expire_stay_and_hold_up_no_outcome() {
+    let mut it = Fixture::new(0);
+    it.fill(Table::Outcomes, 0, 0..10, Some(&99u64.to_be_bytes()));
+    it.fill(Table::Outcomes, 0, 10..20, Some(&50u64.to_be_bytes()));
+    it.fill(Table::Outcomes, 0, 20..30, Some(&LASTING.to_be_bytes()));
+    // The first rewrite leaves one run with both kinds.
+    for (expired, left) in [(60, 20), (100, 10)] {
+        it.store.expire_outcomes(0, IdTimes::of(0..expired));
+        it.store.tidy().unwrap();
+        assert_eq!(contents(&it.store).unwrap().len(), left);
+    }
+    assert!(it.store.tidy().unwrap().is_none());
 }
 
 #[test]

@@ -7,10 +7,15 @@
 //! For room, the oldest whole ids are cut down to 16 bits too. After 30 days, or behind a million later ones, an id leaves
 //! only its time, and such times melt into a few stretches. Any id from those is refused.
 //! So an id that is refused once is refused for good, and no clock can make one count twice.
+//!
+//! The older ones may lie in the store alone; see [`spill`].
+
+mod spill;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use self::spill::{Spill, Spilled, earliest_id_of_change, earliest_id_of_delta};
 use super::forgotten::{Memory, REMEMBERED_DAYS};
 use super::gaps;
 use crate::wire::{Put, Reader};
@@ -34,6 +39,7 @@ struct Lists {
     marked: Vec<Mark>,
     stretches: Vec<Range<u64>>,
     nodes_ids_before: u64,
+    spilled: Option<Box<Spilled>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +77,15 @@ impl Mark {
     }
 }
 
+/// To go on without an id would count an edit twice.
+#[inline]
+fn assert_is_in_memory(spilled: &Option<Box<Spilled>>, millis: u64) {
+    assert!(
+        spilled.as_ref().is_none_or(|it| it.before <= millis),
+        "invariant: a thin list is shown no old id"
+    );
+}
+
 fn day_of(millis: u64) -> u32 {
     (millis / DAY_MILLIS) as u32
 }
@@ -88,15 +103,17 @@ impl Ids {
                 + size_of_val(&it.whole[..])
                 + size_of_val(&it.marked[..])
                 + size_of_val(&it.stretches[..])
+                + it.spilled.as_ref().map_or(0, |it| it.heap_bytes())
         };
         self.0.as_deref().map_or(0, bytes)
     }
 
     #[inline]
     pub fn recall(&self, id: EditId, millis: u64, is_a_nodes: bool) -> Memory {
-        let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else {
+        let Some(Lists { whole, marked, stretches, nodes_ids_before, spilled }) = self.0.as_deref() else {
             return Memory::New;
         };
+        assert_is_in_memory(spilled, millis);
         // Nearly every id is later than all of them.
         let is_past = |last: Option<u64>| last >= Some(millis);
         if is_past(whole.last().map(|it| it.millis))
@@ -117,6 +134,7 @@ impl Ids {
     }
 
     pub fn has_mark(&self, id: EditId, millis: u64) -> bool {
+        self.0.iter().for_each(|it| assert_is_in_memory(&it.spilled, millis));
         self.0.as_ref().is_some_and(|it| it.marked.binary_search(&Mark::of(id, millis)).is_ok())
     }
 
@@ -134,6 +152,7 @@ impl Ids {
         lists.marked.reserve_exact(count(Kept::Marked));
         for &(id, millis, kept) in ids {
             let millis = millis.min(MAX_MILLIS);
+            assert_is_in_memory(&lists.spilled, millis);
             match if is_any_away { Kept::Whole } else { kept } {
                 Kept::WholeIfSpare if lists.whole.len() >= SPARE_WHOLE_IDS => {
                     lists.marked.push(Mark::of(id, millis))
@@ -146,8 +165,14 @@ impl Ids {
             }
         }
         lists.sort_after(sorted);
-        if !is_any_away {
-            lists.bound(earliest.saturating_sub(REMEMBERED_DAYS));
+        let first_day = earliest.saturating_sub(REMEMBERED_DAYS);
+        match &mut lists.spilled {
+            _ if is_any_away => {}
+            None => lists.bound(first_day),
+            Some(spilled) => {
+                spilled.note_expiry(first_day);
+                lists.whole.shrink_to_fit();
+            }
         }
     }
 
@@ -155,6 +180,7 @@ impl Ids {
     pub fn join(&mut self, other: &Self) {
         if let Some(theirs) = &other.0 {
             let lists = Arc::make_mut(self.0.get_or_insert_default());
+            [&lists.spilled, &theirs.spilled].into_iter().for_each(|it| assert_is_in_memory(it, 0));
             let sorted = (lists.whole.len(), lists.marked.len());
             lists.whole.extend(&theirs.whole);
             lists.marked.extend(&theirs.marked);
@@ -167,9 +193,10 @@ impl Ids {
 
     /// Whether `other` may have had every id that it stands in for.
     pub fn is_within(&self, other: &Self) -> bool {
-        let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else {
+        let Some(Lists { whole, marked, stretches, nodes_ids_before, spilled }) = self.0.as_deref() else {
             return true;
         };
+        assert_is_in_memory(spilled, 0);
         let is_theirs = |id, millis| other.recall(id, millis, false) != Memory::New;
         *nodes_ids_before <= other.0.as_ref().map_or(0, |it| it.nodes_ids_before)
             && whole.iter().all(|it| is_theirs(it.id, it.millis))
@@ -209,9 +236,10 @@ impl Ids {
 
     /// Each has at most so many ids, or only stretches. Together they stand in for what it does.
     pub fn pieces(&self, most: usize) -> Vec<Self> {
-        let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else {
+        let Some(Lists { whole, marked, stretches, nodes_ids_before, spilled }) = self.0.as_deref() else {
             return Vec::new();
         };
+        assert_is_in_memory(spilled, 0);
         let whole = whole.chunks(most).map(|it| Lists { whole: it.into(), ..Lists::default() });
         let marked = marked.chunks(most).map(|it| Lists { marked: it.into(), ..Lists::default() });
         let stretches = stretches.chunks(most).map(|it| Lists { stretches: it.into(), ..Lists::default() });
@@ -222,13 +250,16 @@ impl Ids {
 
     /// Each time is written as the distance from the one before.
     pub fn write(&self, out: &mut Vec<u8>) {
-        let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else { return };
+        let Some(Lists { whole, marked, stretches, nodes_ids_before, spilled }) = self.0.as_deref() else {
+            return;
+        };
         let from_zero = || {
             let mut before = 0;
             move |out: &mut Vec<u8>, millis: u64| {
                 out.put_number(millis - std::mem::replace(&mut before, millis))
             }
         };
+        spilled.iter().for_each(|it| it.write(out));
         out.put_number(*nodes_ids_before);
         [whole.len(), marked.len(), stretches.len()].into_iter().for_each(|it| out.put_number(it as u64));
         let mut put_time = from_zero();
@@ -255,6 +286,10 @@ impl Ids {
             }
         };
         let mut lists = Lists { nodes_ids_before: reader.number()?, ..Lists::default() };
+        if lists.nodes_ids_before == Spilled::TAG {
+            (lists.spilled, lists.nodes_ids_before) =
+                (Some(Box::new(Spilled::read(reader)?)), reader.number()?);
+        }
         let counts = [reader.number()?, reader.number()?, reader.number()?];
         // The cache counts no spare capacity. An id takes over two bytes, so a wrong count reserves little.
         let bounded = |count: u64| count.min(reader.0.len() as u64 / 2) as usize;
@@ -280,7 +315,8 @@ impl Ids {
 
 impl Lists {
     fn latest(&self) -> Option<u64> {
-        let marked = self.marked.last().map(|it| it.millis());
+        let marked =
+            self.marked.last().map(|it| it.millis()).max(self.spilled.as_ref().map(|it| it.before - 1));
         self.whole.last().map(|it| it.millis).max(marked).max(self.stretches.last().map(|it| it.end - 1))
     }
 

@@ -174,6 +174,8 @@ impl Round {
 }
 
 impl Ordered for Round {
+    const SPILLS_IDS: bool = true;
+
     #[inline]
     fn parts(edit: &[u8]) -> Result<Parts<'_>, Malformed> {
         Ok(Edit::decode(edit)?.iter().map(|edit| edit.part()).collect())

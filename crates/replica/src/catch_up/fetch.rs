@@ -160,7 +160,10 @@ impl Body {
             Self::Whole { beyond: Some(had), .. } => {
                 assert!(object.difference(had.turn, &had.seen, scratch), "it has said that it has one")
             }
-            Self::Whole { beyond: None, .. } => object.encode(scratch),
+            Self::Whole { beyond: None, .. } => {
+                assert!(object.spilled_ids().is_none(), "invariant: a fetch is served by a whole list");
+                object.encode(scratch)
+            }
         }
         if let Self::Delta(bytes, _) | Self::Whole { object: bytes, .. } = self {
             *bytes = Bytes::copy_from_slice(scratch);
@@ -562,7 +565,8 @@ impl<O: Object> Visit<'_, O> {
                 self.slot.object.join_difference(object, self.slot.head.turn < head.turn, &self.retired())
             }
             Body::Whole { head, object, beyond: None, .. } => {
-                let mut theirs = O::decode(&self.slot.key, object)?;
+                let theirs = Some(O::decode(&self.slot.key, object)?);
+                let mut theirs = theirs.filter(|it| it.spilled_ids().is_none()).ok_or(Malformed)?;
                 if head.turn <= self.slot.head.turn {
                     return self
                         .slot

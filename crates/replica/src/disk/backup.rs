@@ -6,6 +6,7 @@
 //!
 //! A [`Founding`] turns the export back into rows, for a shard that has every object and no history.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
@@ -14,6 +15,7 @@ use trellis_format::{FORMAT_5, Format};
 use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
 use super::checkpoint::{Base, State};
+use super::id_blocks::{decode_if_thin, make_whole};
 use super::job::{base_row, object_key, outcome_owner, outcome_rows};
 use crate::gc::retired::Unspoken;
 use crate::host::context::Context;
@@ -166,6 +168,22 @@ fn scan_checkpoint<S: Store>(
     }
 }
 
+/// With its old ids. None if some of those are lost.
+fn whole_row<'a, S: Store>(
+    store: &S,
+    shard: ShardId,
+    key: &Key,
+    row: &'a [u8],
+) -> Result<Option<Cow<'a, [u8]>>, S::Error> {
+    let bytes = decode_row(row).map_or(&[][..], |(_, object)| object);
+    let Some((mut object, blocks)) = decode_if_thin(key, bytes) else { return Ok(Some(row.into())) };
+    Ok(make_whole(store, (shard, key), &mut object, Some(blocks))?.ok().map(|()| {
+        let mut whole = row[..row.len() - bytes.len()].to_vec();
+        object.encode(&mut whole);
+        whole.into()
+    }))
+}
+
 /// Shows `take` the items of a stored shard, until it breaks. There is no horizon unless the export is whole.
 pub fn export<S: Store>(
     store: &S,
@@ -210,10 +228,18 @@ pub fn export<S: Store>(
         }
         take(Item::Object(key, head, object))
     };
+    let mut failure = Ok(());
     scan_checkpoint(store, shard, |state, key, row| {
-        flow = take_object(state, key, row);
+        flow = match whole_row(store, shard, &key, row) {
+            Ok(Some(row)) => take_object(state, key, &row),
+            other => {
+                failure = other.map(drop);
+                ControlFlow::Break(())
+            }
+        };
         flow
     })?;
+    failure?;
     if flow.is_continue() {
         store.scan(Table::Outcomes, &first..&end, false, &mut |key, value| {
             let Some(name) = outcome_owner(key) else { return flow };

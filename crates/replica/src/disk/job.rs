@@ -7,6 +7,7 @@ use bytes::Bytes;
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
+use super::id_blocks::{BlockChange, Blocks};
 use crate::catch_up::backlog::Finished;
 use crate::catch_up::history::Run;
 use crate::catch_up::listing::{Page, Scan};
@@ -45,6 +46,7 @@ pub enum JobKind {
 
 pub enum Work {
     Load(Vec<Key>),
+    ReadIds(Key, Blocks),
     /// [Decodes](crate::object::decoding) a large object that has been loaded.
     Decode(Box<dyn FnOnce() -> Box<Decoded> + Send>),
     /// Looks for an id among an object's outcomes up to a position. It stops short of a read beyond `max_bytes`.
@@ -76,6 +78,8 @@ pub enum Work {
         rows: Vec<Row>,
         /// They count in place of any of the `rows` with their keys.
         copies: Vec<CopiedRow>,
+        /// With the Unix millisecond from which those that are retired expire.
+        id_blocks: (BTreeMap<Key, BlockChange>, u64),
         expired: IdTimes,
         /// The objects whose outcomes before these positions are to be [redacted](crate::erasures).
         erasures: BTreeMap<Key, u64>,
@@ -106,6 +110,7 @@ pub struct Done {
 #[allow(clippy::large_enum_variant, reason = "a task is not worth an allocation")]
 pub enum JobResult {
     Loaded(Vec<(Key, Loaded)>),
+    IdsRead(Key, Blocks, Vec<Bytes>),
     Decoded(Box<Decoded>),
     Repair(Box<RepairResult>),
     Continue(Key, Task),
@@ -273,7 +278,7 @@ impl Job {
         match &self.work {
             Work::Repair(work) if work.writes() => JobKind::Write,
             Work::Repair(_) => JobKind::Background,
-            Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
+            Work::Load(_) | Work::ReadIds(..) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
             Work::Scan(_) | Work::Names(_) | Work::Feed(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
             Work::Decode(_) | Work::Collect(..) | Work::Backlog(..) | Work::Free(_) => JobKind::Compute,
@@ -299,6 +304,10 @@ impl Job {
             Work::Load(keys) => {
                 let load = |key: Key| load(store, shard, &key, &mut holes).map(|loaded| (key, loaded));
                 JobResult::Loaded(keys.into_iter().map(load).collect::<Result<_, _>>()?)
+            }
+            Work::ReadIds(key, asked) => {
+                let blocks = asked.read(store, shard, &key, &mut holes)?;
+                JobResult::IdsRead(key, asked, blocks)
             }
             Work::Find { key, id, through, max_bytes } => {
                 let mut too_long = None;
@@ -341,7 +350,14 @@ impl Job {
                 store.write(outcomes.iter().flat_map(|kept| outcome_rows(shard, &key, kept)).collect())?;
                 JobResult::Continue(key, Task::Staged(from, through))
             }
-            Work::Checkpoint { mut rows, copies, expired, erasures, given_up } => {
+            Work::Checkpoint {
+                mut rows,
+                copies,
+                id_blocks: (id_blocks, unix_millis),
+                expired,
+                erasures,
+                given_up,
+            } => {
                 given_up.iter().try_for_each(|it| it.look_after(store, shard, &mut holes))?;
                 for (key, erased) in &erasures {
                     redact_stored(store, shard, (key, *erased), &mut holes)?;
@@ -350,6 +366,9 @@ impl Job {
                 for (key, encode) in copies {
                     let key = object_key(shard, key.as_bytes());
                     rows.push(Row { table: Table::Objects, key, value: Some(encode()) });
+                }
+                for (key, change) in id_blocks {
+                    change.add_rows(store, (shard, &key), unix_millis, &mut rows, &mut holes)?;
                 }
                 rows.extend(base);
                 store.write(rows)?;

@@ -8,6 +8,7 @@
 pub mod backup;
 pub mod checkpoint;
 pub mod digest;
+pub mod id_blocks;
 pub mod job;
 pub mod pace;
 pub mod record;

@@ -71,7 +71,9 @@ impl<O: Object> Visit<'_, O> {
             || self.slot.object.is_erasing() && self.is_too_large_to_step_here()
             || self.slow_step(entry).is_some()
             || entry.delta.len() / BYTES_PER_EDIT >= self.cx.settings.limits.backlog_edits;
+        // A thin list is small, and its copy could replace a list that has been made whole meanwhile.
         is_slow
+            && !self.slot.old_ids.is_thin()
             && !entry.is_placeholder()
             && entry.turn == self.slot.head.turn + 1
             && self.replica.is_open()

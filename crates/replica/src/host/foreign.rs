@@ -10,6 +10,7 @@ use trellis_lattice::{Dot, Key, Object, Point, list};
 use super::Host;
 use super::kinship::Memory;
 use crate::claims::entry::{Command, Entry};
+use crate::disk::id_blocks::make_whole;
 use crate::disk::job::{decode_outcome, is_readable_outcome_row, object_key, outcome_key};
 use crate::gc::retired::Unspoken;
 use crate::object::slot::{Head, Slot};
@@ -58,7 +59,8 @@ impl<O: Object> Host<O> {
             let keys = Vec::from_iter(salvaged.chain(shard.cache.slots.values().map(|it| &it.key)).cloned());
             let mut is_done = true;
             for key in keys {
-                if !shard.visit(cx, &key, |visit| visit.salvage_alone()) {
+                let is_thin = shard.cache.get(&key).is_some_and(|slot| slot.old_ids.is_thin());
+                if is_thin || !shard.visit(cx, &key, |visit| visit.salvage_alone()) {
                     shard.run(cx, &key, Task::Seek(Frontier::default()));
                     is_done = false;
                 }
@@ -126,22 +128,24 @@ impl<O: Object> Host<O> {
         };
         let goes_on =
             |flow: &Result<ControlFlow<()>, S::Error>| flow.as_ref().is_ok_and(|it| it.is_continue());
+        let mut show_whole = |slot: &Slot<O>, has_hole: &mut bool| {
+            let mut object = slot.object.clone();
+            if make_whole(store, (id, &slot.key), &mut object, slot.old_ids.blocks())?.is_err() {
+                *has_hole = true;
+                return Ok(ControlFlow::Continue(()));
+            }
+            show(slot.key.clone(), slot.head.clone(), slot.unspoken.as_deref(), object, true)
+        };
         for slot in cached.values() {
             if goes_on(&flow) {
-                flow = show(
-                    slot.key.clone(),
-                    slot.head.clone(),
-                    slot.unspoken.as_deref(),
-                    slot.object.clone(),
-                    true,
-                );
+                flow = show_whole(slot, &mut has_hole);
             }
         }
         store.scan_remains(Table::Objects, &first..&end, &mut |key, row| {
             let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
             if goes_on(&flow) && !cached.contains_key(&key) {
                 match Slot::<O>::new(key, Some(row)) {
-                    Ok(it) => flow = show(it.key, it.head, it.unspoken.as_deref(), it.object, true),
+                    Ok(it) => flow = show_whole(&it, &mut has_hole),
                     Err(_) => has_hole = true,
                 }
             }

@@ -110,7 +110,7 @@ impl<O: Object> Cache<O> {
     }
 
     pub fn loading(&self) -> impl Iterator<Item = &Key> {
-        self.parked.keys().chain(self.deferred.keys())
+        self.parked.keys().filter(|key| self.slots.get(key).is_none()).chain(self.deferred.keys())
     }
 
     pub fn pending(&self) -> usize {
@@ -138,6 +138,19 @@ impl<O: Object> Cache<O> {
             Vec::with_capacity(1)
         });
         tasks.push(task);
+    }
+
+    /// The same for an object that is here without its [old ids](super::old_ids).
+    pub fn park_for_ids(&mut self, cx: &mut Context, key: &Key, task: Task) {
+        let task = Parked::from(task);
+        cx.parked_tasks += task.weight();
+        self.parked.entry(key.clone()).or_default().push(task);
+    }
+
+    pub fn unpark(&mut self, cx: &mut Context, key: &Key) -> Vec<Parked> {
+        let tasks = self.parked.remove(key).unwrap_or_default();
+        cx.parked_tasks -= weight_of(&tasks);
+        tasks
     }
 
     /// Puts off all loads, unless one has begun. Says whether there were any.
@@ -238,11 +251,12 @@ impl<O: Object> Cache<O> {
         stored_bytes: usize,
         slot: impl FnOnce() -> Result<Slot<O>, Malformed>,
     ) -> Result<Vec<Parked>, Malformed> {
-        let Some(tasks) = self.parked.get(key) else { return Ok(Vec::new()) };
+        let Some(tasks) = self.parked.get(key).filter(|_| self.slots.get(key).is_none()) else {
+            return Ok(Vec::new());
+        };
         let refused = refused(cx, tasks, stored_bytes);
         let slot = refused.is_none().then(slot).transpose()?;
-        let tasks = self.parked.remove(key).unwrap_or_default();
-        cx.parked_tasks -= weight_of(&tasks);
+        let tasks = self.unpark(cx, key);
         let Some(mut slot) = slot else {
             refused.into_iter().flatten().for_each(|it| cx.outbox.turn_away(it, Refusal::ListMemory));
             cx.note_eviction();

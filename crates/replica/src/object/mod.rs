@@ -12,6 +12,7 @@ pub mod grown_views;
 pub mod history;
 pub mod long_reads;
 pub mod long_view;
+pub mod old_ids;
 pub mod rendered;
 pub mod slot;
 pub mod slots;

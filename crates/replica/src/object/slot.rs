@@ -10,6 +10,7 @@ use trellis_lattice::list::BYTES_PER_YOUNG_EDIT;
 use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
+use super::old_ids::OldIds;
 use super::rendered::Rendered;
 use super::used_ids::UsedIds;
 use crate::catch_up::backlog::BacklogJobs;
@@ -139,6 +140,7 @@ pub struct Slot<O> {
     pub key: Key,
     pub head: Head,
     pub object: O,
+    pub old_ids: OldIds,
     pub rendered: Rendered,
     /// Covers the dots that it has retired and the shard's `have` lacks. Few objects have any.
     pub unspoken: Option<Box<Unspoken>>,
@@ -282,6 +284,7 @@ impl<O: Object> Slot<O> {
             history: History::stored(&head),
             contention: Contention::default(),
             head,
+            old_ids: OldIds::of(&object),
             object,
             rendered: Rendered::default(),
             trail: Trail::default(),
@@ -335,7 +338,7 @@ impl<O: Object> Slot<O> {
     /// Brings the host's count of cached bytes up to date.
     pub fn recount(&mut self, cx: &mut Context, shard: ShardId) {
         const MAP_ENTRY: usize = 56;
-        let heap = self.object.heap_bytes() + self.history.heap_bytes();
+        let heap = self.object.heap_bytes() + self.history.heap_bytes() + self.old_ids.heap_bytes();
         let unspoken = self
             .unspoken
             .as_ref()
@@ -360,7 +363,7 @@ impl<O: Object> Slot<O> {
     }
 
     pub fn is_waited_on(&self) -> bool {
-        self.busy.is_some() || self.listed_busy
+        self.busy.is_some() || self.listed_busy || self.old_ids.is_being_read()
     }
 
     pub fn is_long(&self) -> bool {

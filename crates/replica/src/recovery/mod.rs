@@ -54,7 +54,7 @@ mod outliving;
 pub mod own_hole;
 pub mod readable;
 pub mod rejoin;
-mod remains;
+pub mod remains;
 pub mod replay;
 mod returned_edits;
 pub mod salvage;
@@ -193,10 +193,19 @@ pub enum RepairWork {
 }
 
 pub enum RepairResult {
-    Scrubbed { scrubbed: Scrubbed, then_compares: bool, began: Duration },
+    Scrubbed {
+        scrubbed: Scrubbed,
+        then_compares: bool,
+        began: Duration,
+    },
     Names(NodeId, Case, Names),
-    Narrowed { case: Case, holes: Vec<Hole>, began: Duration },
-    Missing(Case, Vec<Positions>),
+    Narrowed {
+        case: Case,
+        holes: Vec<Hole>,
+        began: Duration,
+    },
+    /// Also the lists whose old ids a hole may have held.
+    Missing(Case, Vec<Positions>, Vec<Key>),
     Supplied(NodeId, Case, Supplied),
     OutcomesStored(Case, u64),
     LoggedOutcomes(NodeId, Case, Vec<(Key, Outcome)>),
@@ -668,14 +677,18 @@ impl<O: Object> Shard<O> {
         let cached = self.cache.slots.values().map(|slot| &slot.key);
         // One that is on its way in may have been read just before the damage.
         let in_memory: Vec<Key> = cached.chain(self.cache.loading()).filter(is_hit).cloned().collect();
-        for key in in_memory {
-            self.replica.damage.unexamined += 1;
-            self.run(cx, &key, Task::Examine);
-        }
+        self.examine(cx, in_memory);
         self.replica.damage.holes.append(&mut new);
         self.replica.damage.holes_changed = Some(cx.now());
         self.replica.damage.base_rewritten_by = None;
         self.replica.note_new_damage(cx);
+    }
+
+    fn examine(&mut self, cx: &mut Context, keys: Vec<Key>) {
+        for key in keys {
+            self.replica.damage.unexamined += 1;
+            self.run(cx, &key, Task::Examine);
+        }
     }
 
     /// Takes the store's word for all the holes that the shard has, from a job that `began` then.
@@ -883,7 +896,10 @@ impl<O: Object> Shard<O> {
                     [&mut self.replica.standing.recount.sweep, &mut self.replica.damage.census.sweep];
                 sweeps.into_iter().flatten().for_each(|sweep| sweep.on_scanned(scan, &keys));
             }
-            RepairResult::Missing(case, missing) => self.replica.on_missing(case, missing),
+            RepairResult::Missing(case, missing, lists) => {
+                self.examine(cx, lists);
+                self.replica.on_missing(case, missing)
+            }
             RepairResult::Supplied(to, case, supplied) => {
                 self.replica.send_repair(cx, to, Lane::Bulk, RepairMessage::Outcomes(case, supplied));
             }

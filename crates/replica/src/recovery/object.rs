@@ -5,12 +5,12 @@
 //! were acknowledged. So whatever would show it or order on it waits, as if the store were slow, while each peer
 //! says how far its own copy has come and this replica fetches as much.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Object, Origin, Point, Seen};
+use trellis_lattice::{Dot, Key, Object, Origin, Point, Seen, changes_of_delta};
 use trellis_mesh::{Health, Lane, NodeId};
 
 use super::lineage::lineage_of;
@@ -295,6 +295,7 @@ impl<O: Object> Visit<'_, O> {
     /// A hole may have hidden the object's row. What memory has of it must be written again.
     pub fn examine(&mut self) {
         let is_empty = self.slot.frontier(Point::Merged) == Default::default();
+        self.slot.old_ids.note_damage();
         if !is_empty {
             self.slot.changed = true;
             self.replica.checkpoints.repaired_by = self.replica.checkpoints.generation + 1;
@@ -518,6 +519,32 @@ impl<O: Object> Visit<'_, O> {
     fn discard(&mut self) {
         self.cx.counters.differences_repaired += 1;
         self.cx.notices.add_revision(Cause::Outvoted, &self.slot.key, self.slot.head.position);
+        self.start_from_nothing();
+    }
+
+    /// A list without its [old ids](crate::object::old_ids) would count a repeat again, so it is as good as lost.
+    /// Its unagreed edits may be nowhere else. They wait for a peer's copy, like the changes in a log.
+    pub fn discard_for_lost_ids(&mut self) {
+        let (key, author) = (self.slot.key.clone(), self.slot.frontier(Point::Agreed));
+        let delta = self.cx.bytes(|out| self.slot.object.unagreed(out));
+        let mut changes =
+            BTreeMap::from_iter(changes_of_delta(&delta, &author.seen).expect("the list has written it"));
+        for last in self.slot.seen().iter().filter(|dot| dot.is_edit() && !author.seen.has(*dot)) {
+            changes.entry(last).or_default();
+        }
+        if !self.replica.damage.is_provisional(&key) {
+            self.replica.note_new_damage(self.cx);
+        }
+        self.replica.note_lost_row(&key, None);
+        for (&dot, payload) in &changes {
+            self.replica.damage.logged_edits.insert(dot);
+            let change = Change { key: key.clone(), dot, author: author.clone(), payload };
+            self.provisional().changes.push(change.to_bytes());
+        }
+        self.start_from_nothing();
+    }
+
+    fn start_from_nothing(&mut self) {
         let slot = &mut *self.slot;
         (slot.object, slot.head, slot.unspoken) = (O::empty(&slot.key), Head::default(), None);
         (slot.history, slot.changed) = (History::stored(&slot.head), true);

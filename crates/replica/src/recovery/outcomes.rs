@@ -16,6 +16,7 @@ use trellis_mesh::{Lane, NodeId};
 
 use super::remains::Remains;
 use super::{ASK_AGAIN, Case, RepairMessage, RepairResult, RepairWork, Retry, next_seat};
+use crate::disk::id_blocks::lists_hit_by;
 use crate::disk::job::{decode_outcome, outcome_key, outcome_owner, outcome_rows};
 use crate::host::context::Context;
 use crate::object::history::{EXPIRY_SLACK_MILLIS, Kept};
@@ -156,7 +157,7 @@ impl FindMissing {
                 missing.extend(doubtful(shard, &key, absent, &holes).into_iter().map(|it| (key.clone(), it)));
             }
         }
-        Ok(RepairResult::Missing(case, missing))
+        Ok(RepairResult::Missing(case, missing, lists_hit_by(&holes, remains)?))
     }
 }
 
@@ -441,7 +442,7 @@ impl<O: Object> Shard<O> {
         let may_be_in_logs = replica.may_peers_yet_apply_their_logs(cx);
         let search = &mut replica.damage.outcome_search;
         match search.stage {
-            Stage::Idle if replica.damage.unexamined > 0 => {}
+            Stage::Idle | Stage::Asking if replica.damage.unexamined > 0 => {}
             Stage::Idle if !holes.is_empty() => {
                 (search.stage, search.holes) =
                     (Stage::FindingMissing, holes.iter().map(|hole| hole.id).collect());

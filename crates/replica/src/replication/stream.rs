@@ -293,9 +293,16 @@ impl<O: Object> Shard<O> {
         }
         streams.received.add(dot);
         streams.expect(dot.origin, cx.now() + FLOWING);
-        if !self.visit(cx, &change.key, |visit| visit.on_encoded_change(change, encoded)) {
+        let mut is_taken = false;
+        self.visit(cx, &change.key, |visit| {
+            is_taken = !visit.slot.lacks_ids_for_change(visit.replica, change);
+            if is_taken {
+                visit.on_encoded_change(change, encoded);
+            }
+        });
+        if !is_taken {
             self.replica.streams.unmerged.insert(dot);
-            self.cache.park(cx, &change.key, Task::Change(Bytes::copy_from_slice(encoded)));
+            self.park(cx, &change.key, Task::Change(Bytes::copy_from_slice(encoded)));
         }
         if !self.replica.streams.early.is_empty() {
             self.replica.take_early(dot.origin);
@@ -323,7 +330,7 @@ impl<O: Object> Shard<O> {
 impl<O: Object> Visit<'_, O> {
     /// A gap in the stream need be none in this object. If it is, one fetch will do for all its later changes.
     fn merge_ahead(&mut self, change: &Change, is_in_use: bool) -> bool {
-        if self.has(change.dot) {
+        if self.has(change.dot) || self.slot.lacks_ids_for_change(self.replica, change) {
             return false;
         }
         if self.gate(Need::Merge(&change.author)) == Passage::Go {

@@ -45,7 +45,11 @@ impl<O: Object> Shard<O> {
         let is_clear = self.is_clear || self.stirred != Stirred::No && self.replica.is_clear();
         let slot = self.cache.slots.get_mut(key).filter(|_| is_clear)?;
         debug_assert!(!slot.changed, "invariant: a visit that changes an object is finished");
-        (!slot.is_long()).then_some(Readable(Visit { replica: &mut self.replica, cx, slot }))
+        (!slot.is_long() && !slot.old_ids.is_being_read()).then_some(Readable(Visit {
+            replica: &mut self.replica,
+            cx,
+            slot,
+        }))
     }
 }
 

@@ -118,6 +118,11 @@ impl World {
         self.rot_where(node, |bytes| bytes.starts_with(text.as_bytes()))
     }
 
+    /// The same for the first shard's blocks of old ids.
+    pub fn rot_ids(&mut self, node: NodeId) -> bool {
+        self.rot_where(node, |bytes| bytes.starts_with(&[0, 0, 0, 0, 0xff, 0xfe, 0]))
+    }
+
     /// The same for every base that one shard has had. Its row begins with the key's length, two bytes for the
     /// value's length, the shard's number as the key and again in the value, and the generation.
     pub fn rot_bases(&mut self, node: NodeId, shard: u8) -> bool {

@@ -147,6 +147,16 @@ impl World {
         }
     }
 
+    /// Whether the node has the object in memory, and has left some of its ids in the store.
+    pub fn is_thin_at(&self, node: NodeId, key: &Key) -> bool {
+        let shard = self.shard_of(key);
+        let copy = self
+            .machine(node)
+            .process()
+            .and_then(|it| it.hosts[shard.host(self.shape.hosts)].peek(shard, key));
+        copy.is_some_and(|(_, object)| object.spilled_ids().is_some())
+    }
+
     /// None if the node is down, or has no seat.
     pub fn epoch_at(&self, node: NodeId, key: &Key) -> Option<trellis_lattice::Epoch> {
         let (shard, process) = (self.shard_of(key), self.machine(node).process()?);

@@ -11,6 +11,7 @@ mod confirming;
 mod editing;
 mod erasing;
 mod leaving;
+mod old_ids;
 mod rejoining;
 mod restarting;
 mod taking_over;

@@ -14,6 +14,8 @@
 
 use std::ops::Range;
 
+use trellis_replica::store::LASTING;
+
 use super::StoreError;
 use super::piece::{Appender, Extent, Fields, put_number};
 use super::value::Value;
@@ -41,8 +43,15 @@ pub(super) struct Run {
     pub(super) bytes: u64,
     pub(super) values: u64,
     pub(super) deletions: u64,
-    /// The latest [`recorded_at`] of its values.
+    /// The latest [`recorded_at`] of its values. If some are [`LASTING`], it is that plus the latest of the others.
     pub(super) latest: Option<u64>,
+}
+
+impl Run {
+    /// Among the outcomes that can expire.
+    pub(super) fn latest_expiring(&self) -> Option<u64> {
+        self.latest.filter(|it| *it != LASTING).map(|it| it & !LASTING)
+    }
 }
 
 pub(super) struct RunWriter<'a, 'file> {
@@ -54,6 +63,7 @@ pub(super) struct RunWriter<'a, 'file> {
     fingerprints: Vec<Fingerprint>,
     blocks: Vec<u8>,
     rows_in_block: u64,
+    has_lasting: bool,
 }
 
 impl<'a, 'file> RunWriter<'a, 'file> {
@@ -69,6 +79,7 @@ impl<'a, 'file> RunWriter<'a, 'file> {
             fingerprints: Vec::new(),
             blocks: Vec::new(),
             rows_in_block: 0,
+            has_lasting: false,
         }
     }
 
@@ -91,7 +102,10 @@ impl<'a, 'file> RunWriter<'a, 'file> {
         self.rows_in_block += 1;
         self.run.values += u64::from(value.is_some());
         self.run.deletions += u64::from(value.is_none());
-        self.run.latest = self.run.latest.max(value.and_then(recorded_at));
+        match value.and_then(recorded_at) {
+            Some(LASTING) => self.has_lasting = true,
+            at => self.run.latest = self.run.latest.max(at),
+        }
 
         if self.out.piece_bytes() >= self.out.sizes().block_bytes {
             self.finish_block()?;
@@ -106,6 +120,9 @@ impl<'a, 'file> RunWriter<'a, 'file> {
 
     /// Returns `None` if the run has no rows, and so was not written.
     pub(super) fn finish(mut self) -> Result<Option<Run>, StoreError> {
+        if self.has_lasting {
+            self.run.latest = Some(self.run.latest.unwrap_or(0) | LASTING);
+        }
         if self.index.is_empty() {
             return Ok(None);
         }

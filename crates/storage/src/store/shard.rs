@@ -551,7 +551,9 @@ impl Shard {
     /// Becomes true at most about once in the life of an outcome, since a rewrite leaves one run that
     /// reaches to the present. So a quiet shard keeps no outcome for much more than two lives.
     pub(super) fn has_expired_run(&self, expired: &IdTimes) -> bool {
-        self.runs(Table::Outcomes).iter().any(|run| run.latest.is_some_and(|latest| expired.contains(latest)))
+        self.runs(Table::Outcomes)
+            .iter()
+            .any(|run| run.latest_expiring().is_some_and(|latest| expired.contains(latest)))
             || self.gaps(Table::Outcomes).iter().any(|gap| gap.has_expired(expired))
     }
 

@@ -1,0 +1,153 @@
+//! A list that has left its old ids in the store answers as one that has them all.
+
+use trellis_sim::tell;
+
+const EVERYONE: &str = "west central north south east";
+
+/// Ann's and Cat's adds are bought, and only their ids are left, in the stores alone. Only Cat's has a writer.
+fn tell_of_a_thin_list(story: &str) {
+    tell(&format!(
+        "
+        with tiny limits
+        with outcomes for 4000
+        ann@west add milk 1 own       -> ok
+        cat@west add eggs 1 queued    -> ok
+        dan@west add rice 1 own       -> ok
+        wait 1000
+        bob@west checkout 0           -> won, eggs 1, milk 1, rice 1
+        wait 80000
+        bob@west claim tea session    -> absent
+        wait 80000
+        bob@west claim tea session    -> absent
+        wait 1000
+        checkpoint {EVERYONE}
+        thin {EVERYONE}
+        {story}
+    "
+    ));
+}
+
+/// What must still hold at this node.
+fn repeats_at(node: &str) -> String {
+    format!(
+        "
+        cat@{node} again  -> ok
+        ann@{node} again  -> id_expired
+        eve@{node} read   -> empty
+    "
+    )
+}
+
+#[test]
+fn new_edits_and_claims_leave_a_list_thin() {
+    tell_of_a_thin_list(&format!(
+        "
+        dan@east add jam 2            -> ok
+        bob@north claim jam           -> won 2
+        wait 80000
+        bob@north claim tea session   -> absent
+        thin {EVERYONE}
+    "
+    ));
+}
+
+#[test]
+fn a_late_repeat_counts_once_also_after_a_restart() {
+    let (east, north) = (repeats_at("east"), repeats_at("north"));
+    tell_of_a_thin_list(&format!("{east} \n crash north \n heal \n settle \n {north}"));
+}
+
+#[test]
+fn a_late_first_copy_counts_at_every_replica() {
+    tell_of_a_thin_list(
+        "
+        fay@east add jam 2 queued aged 400  -> ok
+        bob@north claim jam                 -> won 2
+        wait 1000
+        eve@south read                      -> jam 2, bob has jam
+    ",
+    );
+}
+
+#[test]
+fn an_empty_disk_gets_the_old_ids() {
+    tell_of_a_thin_list(&format!("crash east \n wipe east \n heal \n settle \n {}", repeats_at("east")));
+}
+
+#[test]
+fn a_new_tenant_gets_the_old_ids() {
+    tell_of_a_thin_list(&format!(
+        "join east \n move east \n wait 30000 \n settle \n {}",
+        repeats_at("east-2")
+    ));
+}
+
+#[test]
+fn a_backup_has_the_old_ids() {
+    tell_of_a_thin_list("backup \n restore");
+}
+
+#[test]
+fn lost_ids_are_fetched_when_they_are_needed() {
+    let loss = "crash east \n rot-ids east \n heal \n settle \n cat@east again -> ok \n wait 3000 \n settle";
+    tell_of_a_thin_list(&format!("{loss} \n {}", repeats_at("east")));
+}
+
+/// Each replica loses its blocks in turn, and nothing asks for them until the end.
+#[test]
+fn lost_ids_are_fetched_though_nobody_needs_them() {
+    let lose = |node| format!("crash {node} \n rot-ids {node} \n heal \n wait 200000 \n settle \n");
+    let losses = String::from_iter(EVERYONE.split(' ').map(lose));
+    tell_of_a_thin_list(&format!("{losses} {}", repeats_at("west")));
+}
+
+#[test]
+fn an_edit_that_is_nowhere_else_outlasts_the_loss_of_its_lists_ids() {
+    tell_of_a_thin_list(
+        "
+        cut east
+        dan@east add jam 2  -> ok
+        checkpoint east
+        crash east
+        rot-ids east
+        start east
+        wait 1000
+        cat@east again
+        wait 8000
+        heal
+        settle
+        cat@east again      -> ok
+        dan@west read       -> jam 2
+    ",
+    );
+}
+
+/// Days spent down count only once the cluster has run for 744 lives of an outcome since.
+#[test]
+fn old_ids_expire_in_the_store_as_they_would_in_memory() {
+    let visit = format!(
+        "
+        dan@west add jam 1           -> ok
+        dan@west remove jam          -> ok
+        wait 1000
+        bob@west claim tea session   -> absent
+        wait 80000
+        bob@west claim tea session   -> absent
+        wait 1000
+        checkpoint {EVERYONE}
+        thin {EVERYONE}
+    "
+    );
+    tell_of_a_thin_list(&format!(
+        "
+        sleep 20
+        settle
+        {visit}
+        cat@east again   -> ok
+        sleep 14
+        wait 3000000
+        {visit}
+        cat@north again  -> id_expired
+    "
+    ));
+}
