@@ -149,6 +149,7 @@ These twelve, in this order, explain most of the design.
 | [fast-path](fast-path.md) | Reads and edits in healthy shards, cold lists without a job, and why the hosts alone cannot halve the CPU |
 | [cpu-of-claims](cpu-of-claims.md) | Steady Raft without the library's `Ready`, and why 22 cold messages keep a claim dear |
 | [turns-in-two-halves](turns-in-two-halves.md) | What a turn does before the sync and during it; reads at the door, and why they were removed |
+| [one-sender](one-sender.md) | What a node sends and syncs in a beat, and frames that all workers share |
 | [cache-misses](cache-misses.md) | Huge pages, fewer allocations and larger leaves, why none was kept, and a way of measuring that misled |
 | [pgo](pgo.md) | A profile-guided build, what it gains, and what fat LTO and newer instructions do not |
 | [three-commits](three-commits.md) | The present design in turn with 0.1.0 and the baseline, and two rows of bad links again |
