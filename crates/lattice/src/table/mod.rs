@@ -115,8 +115,12 @@ impl Table {
 
     /// Whether these bytes occur anywhere in a row. That is far quicker to find out than to read the rows.
     pub fn contains_bytes(&self, bytes: &[u8; 8]) -> bool {
-        let (finder, mut is_found) = (memchr::memmem::Finder::new(bytes), false);
-        self.visit(None, |Rows(leaf)| is_found |= finder.find(leaf).is_some());
+        // A high byte is rare in names and small numbers.
+        let (rare, mut is_found) = ((0..8).max_by_key(|at| bytes[*at]).unwrap_or(0), false);
+        self.visit(None, |Rows(leaf)| {
+            let mut starts = memchr::memchr_iter(bytes[rare], leaf).filter_map(|at| at.checked_sub(rare));
+            is_found |= starts.any(|at| leaf[at..].first_chunk() == Some(bytes));
+        });
         is_found
     }
 
