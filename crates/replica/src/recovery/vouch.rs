@@ -94,6 +94,10 @@ impl Replica {
     /// Whether it is refilling only because its seat is new to it. Any other refill shows that the disk has lost
     /// something, and then no word is taken for the node's other shards either.
     pub fn is_filling_a_new_seat(&self) -> bool {
+        self.is_refilling() && self.is_new_to_its_seat()
+    }
+
+    fn is_new_to_its_seat(&self) -> bool {
         let Some(me) = self.tenancy.seat else { return false };
         let has_counted = |known: &LastRejoined| known.has_tenancy(me, self.tenancy.since(me));
         let has_counted_on_another_disk = !has_counted(&self.standing.disk.last_rejoined)
@@ -104,13 +108,16 @@ impl Replica {
         let is_new = self.tenancy.tenant(me).succession.is_some()
             || self.has_restarted_unfounded()
             || is_founders_disk;
-        self.is_refilling() && is_new && !has_counted_on_another_disk
+        is_new && !has_counted_on_another_disk
     }
 
     /// Whether the seat has passed to this very disk, which shows no harm. It may still not know what the seat has promised.
     pub fn lacks_only_its_inheritance(&self, cx: &Context) -> bool {
         let is_sound = !self.standing.disk.shows_harm() && !self.damage.exists();
-        is_sound && self.is_filling_a_new_seat() && self.is_heirs_disk(cx)
+        // Its copy may be complete before it has learnt that, and so before it first counts.
+        let has_counted = |me| self.standing.disk.last_rejoined.has_tenancy(me, self.tenancy.since(me));
+        let is_inheriting = self.is_refilling() || !self.tenancy.seat.is_some_and(has_counted);
+        is_sound && is_inheriting && self.is_new_to_its_seat() && self.is_heirs_disk(cx)
     }
 
     /// Whether the shard was founded or restored with this disk, which restarted before it had its first entries.
