@@ -39,7 +39,7 @@ unless a third was still applying old entries in between. Comparing would then f
 - A retried claim whose turn was given up could get the outcome that had since taken its position.
 - A replica on an empty disk may take the old entries from the log while the others give them up. It must then drop their outcomes with them.
   What it agreed in them may not merge into the others' copy, so it takes that as it is. An edit
-  of its own on top [is salvaged](bug-edit-on-given-up-turns.md).
+  of its own on top [is salvaged](bugs/edit-on-given-up-turns.md).
 - Replicas with no store had rejoined under a bar, began new lives at the operator's word, and then waited for another word.
 - A replica that had lost its base and mended its holes still had no progress, so an empty disk matched it and passed for filled.
 - A peer's last progress said "filled", and its next incarnation answered a fetch from an empty disk, so a list read as empty. The answer now says itself whether its disk is being refilled.
@@ -80,7 +80,7 @@ since the map has no majority until it has taken effect. The price is the edits 
 ### The edits of such a folder
 
 [`trellis import`](importing-a-folder.md) now brings them in. Two earlier attempts to bring them back were not kept.
-[The first](bug-foreign-folder-took-edits.md#fix) failed because an edit names turns whose numbers the cluster has used again.
+[The first](bugs/foreign-folder-took-edits.md#fix) failed because an edit names turns whose numbers the cluster has used again.
 
 The second took every turn and retirement out of the edits, those in the log and the unagreed ones in the store, and merged all of them as shadows. In stories, adds, removes,
 sets and decreases then arrived, and a `set` from before the loss left a later add alone. But:
@@ -93,7 +93,7 @@ sets and decreases then arrived, and a `set` from before the loss left a later a
 
 ## Still open
 
-If every replica that has a list's retirement has lost its progress, [a retired edit may still be merged again](bug-retired-edits-return-after-a-loss.md).
+If every replica that has a list's retirement has lost its progress, [a retired edit may still be merged again](bugs/retired-edits-return-after-a-loss.md).
 
 ## "Nobody has it" is not for ever
 

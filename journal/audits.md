@@ -51,7 +51,7 @@ All 67 name only east in `unheard`, and each of the 65 on lists misses an edit t
 
 **`holes`: the known stop.** East's store rotted at 81.0, and from 89.1 only west, south and east were connected. Of the requests sent from 95.2 to 104.4, 31 got `unknown` and 4 a late `overloaded`.
 
-**`overload` and `overload_moves`: floods are still not shed in time.** Each had been clean once after [a fix](bug-flooded-streams-kept-the-thread.md), and the known issue had been removed. It is back.
+**`overload` and `overload_moves`: floods are still not shed in time.** Each had been clean once after [a fix](bugs/flooded-streams-kept-the-thread.md), and the known issue had been removed. It is back.
 All 496 late requests went to flooded nodes, and 252 of them got no answer. In `overload`, 42 edits timed out over HTTP, and 26 got `unknown` on pipelines.
 During those requests no node's thread ran for over 21% of a second, and during most for at most 10%.
 Other profiles' processes could use the flooded nodes' one core, and `starved` confined its own there for a part of the first 20 s of `overload_moves`. Requests were late after that too. The cause was not traced.
@@ -117,7 +117,7 @@ Four of the eight broke, each where the fix met a second feature.
 |---|---|---|
 | A hole in a log is reported | 40 runs. A cut-off node's log was zeroed, overwritten, cut short, given misplaced pages or deleted, with or without its head or tail. Then came up to three restarts, with edits and other numbers of threads. A backup that exited with 0 was restored and compared | Held |
 | `accept-loss` keeps logged claims | 16 runs of `disks-91`, with several items, `for_s`, rivals, releases, checkouts and erases. The word was given twice at once, or nodes were killed during it | **A second winner**, 3 runs of 3: a claim with `for_s`, of an item from the lost turn, was dropped, while its repeat still said `won`. Fixed, and 25 runs on `ebc0723` held |
-| A client keeps to its cluster | The Python library, with a lone node of another cluster at a dead member's address: calls, watches, the feed, a fork, an outbox and a prepared edit | **Broke.** A running client with all three addresses stays. One with a single address moves. A new one takes the first that answers, though two of its own nodes run. A stored outbox names no cluster, so its edit went there, and `flush` succeeded. [Fixed](bug-stored-edit-spent-on-another-cluster.md) |
+| A client keeps to its cluster | The Python library, with a lone node of another cluster at a dead member's address: calls, watches, the feed, a fork, an outbox and a prepared edit | **Broke.** A running client with all three addresses stays. One with a single address moves. A new one takes the first that answers, though two of its own nodes run. A stored outbox names no cluster, so its edit went there, and `flush` succeeded. [Fixed](bugs/stored-edit-spent-on-another-cluster.md) |
 | A passing read error loses nothing | 112 starts of a cut-off node with edits that only it had, under random read errors, of which 82 struck. Five imports met them too | Held. The node stopped 10 times, and the imports exited with 1 |
 | `import` | Into a restored cluster, another with more shards, and after an accepted loss. Three at once, in a cut, of a folder in use, and of no data folder. Again 150 s after removals, an erase, a checkout and a reset, and again after a second restore | Held. A `given-up-N` was not tried |
 | A reused id is refused | Each ordered pair of 12 near bodies, in turn and racing, through crashes, an empty disk and a restore | Held, 264 of 264 |
@@ -164,10 +164,10 @@ No profile was run again, and no rule was changed. Times are seconds into the pr
 
 **`last_copy`: the limit of an old disk.** Central and north were cut off together at 33.2. Central was killed at 42.6, got its disk from 33.0 back, and returned while north stayed away.
 From 44.0 to 53.1, ordered operations missed what central had acknowledged in the cut, and did not name it: `claims_see_synced` 15, and `removals_hold`, `copies_go_together` and `counters_add_up` once each.
-The first half of the profile, with an empty disk, was clean. [No store can tell this](bug-emptied-region-counted-as-heard.md#why-a-snapshot-without-a-sign-is-a-limit), but the answers are wrong all the same.
+The first half of the profile, with an empty disk, was clean. [No store can tell this](bugs/emptied-region-counted-as-heard.md#why-a-snapshot-without-a-sign-is-a-limit), but the answers are wrong all the same.
 
 **`holes`: the known stop.** West's store rotted at 80.9, and from 89.0 only west, south and east were connected. `majority_orders` failed 31 times, for requests sent from 95.4 to 103.7.
-That fits [a hole that stops a bare majority](bug-hole-stops-a-bare-majority.md). The nodes' logs were not read.
+That fits [a hole that stops a bare majority](bugs/hole-stops-a-bare-majority.md). The nodes' logs were not read.
 
 **`clocks`: `behind` just after the clocks were put right.** All five clocks went two days ahead at 14.7. At 21.2 those of west and east went two days behind, and all nodes restarted. At 26.91 all were put right.
 Four edits with young ids, sent from 26.92 to 27.00 to west and south, got `behind`. In the two answers that were read, `unix_millis` was two days ahead.
@@ -177,9 +177,9 @@ So such an edit now first fetches its list from the peers, which makes its age h
 
 **`rot`: a reported loss that the record does not show.** One page rotted on every disk at 23.3, the logs and stores of south and north at 30.3, the stores of all but north at 47.0, and the logs of south and west at 56.3.
 The backup at 71.1 exited with 3, and all five nodes reported a loss. No rule was broken, and no acknowledged edit was seen to be missing. The profile fails because the report could not be checked.
-It may be one of [the false alarms](bug-false-alarm-of-lost-edits.md), or true of an edit that was later removed. The record cannot tell.
-Once [salvaged edits were counted](bug-salvaged-edit-passed-for-lost.md), seeds 604417, 79202 and 105 ran for 60 s each, on a build that printed each loss as it was noted. Only 105 reported one:
-rot had taken the last quarter second of a log, which is [a limit](../docs/faults.md#what-no-store-can-tell). In 604417 one edit got `behind`, since [its `after` named one behind a hole](bug-tentative-entries-beside-lost-ones.md#an-edit-whose-after-waited-behind-a-hole).
+It may be one of [the false alarms](bugs/false-alarm-of-lost-edits.md), or true of an edit that was later removed. The record cannot tell.
+Once [salvaged edits were counted](bugs/salvaged-edit-passed-for-lost.md), seeds 604417, 79202 and 105 ran for 60 s each, on a build that printed each loss as it was noted. Only 105 reported one:
+rot had taken the last quarter second of a log, which is [a limit](../docs/faults.md#what-no-store-can-tell). In 604417 one edit got `behind`, since [its `after` named one behind a hole](bugs/tentative-entries-beside-lost-ones.md#an-edit-whose-after-waited-behind-a-hole).
 
 **`secured`: `one_order` twice, most likely the audit's mistake.** A backup ran from 69.1 to 71.1. Two lists each had a timed claim that was due 2 s later, and each took a lost claim at about 71.0, at positions 28 and 9.
 The restored node, read at 97.0, showed those positions with no claim. That is right if the backup ended at 27 and 8, and the restored node then ended the claims itself.
@@ -223,16 +223,16 @@ What it still finds:
 
 | Rules | What happens | Cause |
 |---|---|---|
-| `claims_see_synced`, and with it `removals_hold`, `copies_go_together`, `counters_add_up` | In every run of `last_copy`, claims miss edits of a region that they do not name in `unheard`. Its disk was emptied or rolled back, and the only copy is at a region that they do name | [Such a region counts as heard](bug-emptied-region-counted-as-heard.md). The audit used to excuse this: see [below](#an-excuse-that-was-taken-away) |
-| `late_copy_takes_nothing`, `removals_hold` | In `late`, an add is missing for a while, and then returns | [The first copy of a removal comes last](bug-late-first-copy.md) |
-| `copies_go_together` | Up to a few times in a long cut, a removed add shows until its two copies meet | [The token had no room to name it](bug-removed-add-bought-through-its-twin.md). The token was full in all 41 cases that were traced. Even the newest add can go unnamed, when two full tokens are joined |
-| `majority_orders` | In most runs of `holes`, claims get `unknown` until the cut heals | [A hole stops a bare majority](bug-hole-stops-a-bare-majority.md) |
-| `majority_orders` | Once in `disks`, three sound regions ordered nothing until a cut healed. Their only way to each other led through a node on an empty disk | [A node that waits to enter relays nothing](bug-waiting-node-relays-nothing.md) |
-| `errors_justified` | Once in `stale`, a token that was 9 s old got `token_too_old`, which is allowed only after a minute | [It came from an old disk behind a cut](#the-runs-on-4531b48). It is [a known issue](bug-fresh-token-of-an-old-disk.md) |
+| `claims_see_synced`, and with it `removals_hold`, `copies_go_together`, `counters_add_up` | In every run of `last_copy`, claims miss edits of a region that they do not name in `unheard`. Its disk was emptied or rolled back, and the only copy is at a region that they do name | [Such a region counts as heard](bugs/emptied-region-counted-as-heard.md). The audit used to excuse this: see [below](#an-excuse-that-was-taken-away) |
+| `late_copy_takes_nothing`, `removals_hold` | In `late`, an add is missing for a while, and then returns | [The first copy of a removal comes last](bugs/late-first-copy.md) |
+| `copies_go_together` | Up to a few times in a long cut, a removed add shows until its two copies meet | [The token had no room to name it](bugs/removed-add-bought-through-its-twin.md). The token was full in all 41 cases that were traced. Even the newest add can go unnamed, when two full tokens are joined |
+| `majority_orders` | In most runs of `holes`, claims get `unknown` until the cut heals | [A hole stops a bare majority](bugs/hole-stops-a-bare-majority.md) |
+| `majority_orders` | Once in `disks`, three sound regions ordered nothing until a cut healed. Their only way to each other led through a node on an empty disk | [A node that waits to enter relays nothing](bugs/waiting-node-relays-nothing.md) |
+| `errors_justified` | Once in `stale`, a token that was 9 s old got `token_too_old`, which is allowed only after a minute | [It came from an old disk behind a cut](#the-runs-on-4531b48). It is [a known issue](bugs/fresh-token-of-an-old-disk.md) |
 | `errors_justified` | Once in `disks`, a read whose session was lost got `behind`, with all five nodes at rest. A quarter of a second later it got `session_lost` | Not traced. The client stood still for 0.26 of the read's 0.29 s, but a node waits 2 s for its peers |
-| Those about time | **Long items.** In `cramped`, two items of some 3,000 changes each, an eighth of them sent to two nodes, kept a worker 25 to 45% busy at 60 edits a second. With half a core, other lists' requests failed. Once a restarted node answered nothing for 7 s | [Each repeat has a long item counted anew](bug-one-repeat-recounts-its-item.md) |
-| `backups_complete` is not checked | Often in `rot`, nodes report a loss to a backup, though the record shows none. Stores and logs had both rotted | Four false alarms have been traced: [a salvaged edit passed for lost](bug-salvaged-edit-passed-for-lost.md), which is fixed in part; [salvaged edits were logged out of order](bug-salvaged-edits-out-of-order.md), which has since been fixed; and [two more](bug-false-alarm-of-lost-edits.md). Some reports are true, of edits that the count of losses leaves out. Seeds 40771, 53476 and 79202 were not traced, and [one report is not explained](#the-runs-on-c538134) |
-| `edits_accepted` | **Passed on.** Twice, the two or three requests that a node passed on at one instant got `unknown` after 4.7 s, with no fault on their way | Not traced. [One way to lose such a frame](bug-idle-connection-lost-a-frame.md) has since been closed, but [three edits on `256f2ee`](#the-runs-on-256f2ee) failed alike |
+| Those about time | **Long items.** In `cramped`, two items of some 3,000 changes each, an eighth of them sent to two nodes, kept a worker 25 to 45% busy at 60 edits a second. With half a core, other lists' requests failed. Once a restarted node answered nothing for 7 s | [Each repeat has a long item counted anew](bugs/one-repeat-recounts-its-item.md) |
+| `backups_complete` is not checked | Often in `rot`, nodes report a loss to a backup, though the record shows none. Stores and logs had both rotted | Four false alarms have been traced: [a salvaged edit passed for lost](bugs/salvaged-edit-passed-for-lost.md), which is fixed in part; [salvaged edits were logged out of order](bugs/salvaged-edits-out-of-order.md), which has since been fixed; and [two more](bugs/false-alarm-of-lost-edits.md). Some reports are true, of edits that the count of losses leaves out. Seeds 40771, 53476 and 79202 were not traced, and [one report is not explained](#the-runs-on-c538134) |
+| `edits_accepted` | **Passed on.** Twice, the two or three requests that a node passed on at one instant got `unknown` after 4.7 s, with no fault on their way | Not traced. [One way to lose such a frame](bugs/idle-connection-lost-a-frame.md) has since been closed, but [three edits on `256f2ee`](#the-runs-on-256f2ee) failed alike |
 | Those about time | **Starved.** Requests miss their deadlines, mostly after a heal | The machine: see below |
 
 The rows of `last_copy` and "Long items", the waiting node, both of `errors_justified` and the reports in `rot` are from earlier commits.
@@ -357,7 +357,7 @@ The other eight make 11, which every node showed. But `check_value` allows for a
 
 **The reported loss in `rot`.** In two of the three runs, a node had been cut off alone just before its log and store rotted, so the loss may be true. In the third, the report began within about 2 s of a restart with only single rotten pages,
 when no edit was on one harmed disk alone. That one is very likely false, and is not explained. 68 more rounds of single pages brought no report.
-Four more runs of that seed, which are not in the table, [showed two false alarms and one true loss](bug-salvaged-edits-out-of-order.md).
+Four more runs of that seed, which are not in the table, [showed two false alarms and one true loss](bugs/salvaged-edits-out-of-order.md).
 
 **A separate load**, with checkers of its own, found no wrong answer and no loss: 18 runs (seeds 101 to 118) and 2,602,313 attempts over HTTP, on 1, 2, 3, 4, 5 and 7 regions. Its scripts are not in this repository.
 
@@ -373,11 +373,11 @@ All of these failed. The machine was overloaded in most.
 |---|---|---|---|---|---|
 | `616c192` | 71 again; only `busy`, on a quieter machine | 215,191 | 8 | 0 | `copies_go_together` 3 |
 | `616c192` | 71, `--seconds 100` | 1,715,255 | 469 | 49 | `late_copy_takes_nothing` 4, `removals_hold` 4, `copies_go_together` 3. `holes`: `majority_orders` 20. `busy`: `majority_orders` 16, `edits_accepted` 7. `heavy`: `errors_justified` 1 |
-| `06000ae` | 61 to 63; only `rot`, `--seconds 90`, and more tokens tried at the end. Seed 64 found a port taken | 334,354 | 70 | 0 | With seed 63: [a false alarm of lost edits](bug-false-alarm-of-lost-edits.md). With seed 61 the alarm was true: edits had died with their only disk, of kinds that the count of losses leaves out |
+| `06000ae` | 61 to 63; only `rot`, `--seconds 90`, and more tokens tried at the end. Seed 64 found a port taken | 334,354 | 70 | 0 | With seed 63: [a false alarm of lost edits](bugs/false-alarm-of-lost-edits.md). With seed 61 the alarm was true: edits had died with their only disk, of kinds that the count of losses leaves out |
 | `f494430` | 61, twice more; only `rot`, `--seconds 100` | 195,141 | 52 | 0 | Once, a backup reported a loss that the record does not show |
 | `f494430` | 61, `--seconds 100`; `rot` twice | 1,420,090 | 503 | 42 | `late_copy_takes_nothing` 4, `removals_hold` 5, `copies_go_together` 6, `majority_orders` 6 |
 | `12a2187` | 58; only `cuts` and `ageing`, `--seconds 100` | 172,700 | 26 | 0 | `copies_go_together` 1 |
-| `84af3c3` | 57; only `rot`, `power`, `full`, `mixed_moves` and `disks`, `--seconds 150`. `mixed` found its ports taken | 582,120 | 223 | 38 | `copies_go_together` 2. And in `rot`, [a `set` that took nothing](bug-remove-in-a-hole.md), which broke that rule and `removals_hold` once each. Fixed in `8dc26b5`, but for a second restart |
+| `84af3c3` | 57; only `rot`, `power`, `full`, `mixed_moves` and `disks`, `--seconds 150`. `mixed` found its ports taken | 582,120 | 223 | 38 | `copies_go_together` 2. And in `rot`, [a `set` that took nothing](bugs/remove-in-a-hole.md), which broke that rule and `removals_hold` once each. Fixed in `8dc26b5`, but for a second restart |
 | `4cb38d0` | 56; only `rot`, `mixed`, `power`, `cuts`, `late` and `busy`, `--seconds 120` | 564,792 | 153 | 0 | `copies_go_together` 12, `late_copy_takes_nothing` 6 |
 | `4cb38d0` | 54; only `heavy`, `--seconds 60` | 156,760 | 30 | 0 | `copies_go_together` 14, `majority_orders` 4 |
 | `861fd06` | 52 and 55; only `power`, `busy` and `mixed`, to see that they can fail | 375,463 | 122 | not kept | `copies_go_together` 6, `edits_accepted` 3, and `no_false_damage` 1 after a failed sync. Also `errors_justified` 44, by the audit's mistake: it had made a write fail for want of room, and forgot that |
@@ -397,16 +397,16 @@ What they found, besides what is still open:
 
 | Last seen on | Violations | Cause |
 |---|---|---|
-| `832a867` | `nodes_stay_up` 1 in `full_disks` | [A node on an empty folder exited when its disk filled](bug-new-node-exited-on-a-full-disk.md) |
-| `9a7074f` | Over 20 rules each in `snapshots` and `vouched`, with `one_winner` up to 23 | [Two old disks forked lists](bug-two-old-disks-forked-lists.md). No list has forked in a run since |
+| `832a867` | `nodes_stay_up` 1 in `full_disks` | [A node on an empty folder exited when its disk filled](bugs/new-node-exited-on-a-full-disk.md) |
+| `9a7074f` | Over 20 rules each in `snapshots` and `vouched`, with `one_winner` up to 23 | [Two old disks forked lists](bugs/two-old-disks-forked-lists.md). No list has forked in a run since |
 | `9a7074f` | `old_disk_catches_up` up to 75 in `disks` | Two old disks verified each other's reads (case `audit-01`) |
-| `861fd06` | `ids_are_remembered` up to 868 in `ageing` | [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md) |
+| `861fd06` | `ids_are_remembered` up to 868 in `ageing` | [No claim worked after wrong clocks were put right](bugs/no-claims-after-wrong-clocks.md) |
 | `861fd06` | `edits_accepted` 1,439 in `clocks` | A node whose clock was over a day behind refused edits (`audit-03`) |
 | `861fd06` | `late_copy_takes_nothing` up to 24 in `late` | The first copy of a removal took later adds for good (`edits-03`). Now they return |
-| `84af3c3` | `removals_hold` in `rot` | [A removal in a store's hole took nothing](bug-remove-in-a-hole.md) |
-| `23ca281` | `majority_orders` 481 and others in `heavy` | [Collections held up other lists](bug-collection-held-up-other-lists.md) |
-| `23ca281` | `minority_refuses` 5 in `mixed` and `secured` | [A waiting node closed connections without saying so](bug-waiting-node-closed-connections.md) |
-| `06000ae` | A backup exited with 3 in `rot` | [A false alarm of lost edits](bug-false-alarm-of-lost-edits.md) |
+| `84af3c3` | `removals_hold` in `rot` | [A removal in a store's hole took nothing](bugs/remove-in-a-hole.md) |
+| `23ca281` | `majority_orders` 481 and others in `heavy` | [Collections held up other lists](bugs/collection-held-up-other-lists.md) |
+| `23ca281` | `minority_refuses` 5 in `mixed` and `secured` | [A waiting node closed connections without saying so](bugs/waiting-node-closed-connections.md) |
+| `06000ae` | A backup exited with 3 in `rot` | [A false alarm of lost edits](bugs/false-alarm-of-lost-edits.md) |
 
 Six `no_majority` on `f494430` came after over 3 s on an overloaded machine, and were never traced.
 
@@ -576,7 +576,7 @@ All 40 profiles ran on `3aa8055` with seed 937004, and 2,988,719 requests. Seven
 |---|---|
 | `hours` | A claim won 21 where 22 were due, with cuts as the only faults. A decrease seems to have taken a later add, after edits were resent with `answered`. [Found since](order-of-edits.md) |
 | `mixed`, `lossy_disks` | One `session_unreachable` each, after resending. [Found since](order-of-edits.md#a-resent-session-was-still-told-session_unreachable) |
-| `secured` | 15 breaches of `majority_orders` within 0.7 s, with four regions connected. A second run had 26. The cut was a chain, and central's only way led through south, which [waited on an empty disk](bug-waiting-node-relays-nothing.md). With that fixed, a third run was clean |
+| `secured` | 15 breaches of `majority_orders` within 0.7 s, with four regions connected. A second run had 26. The cut was a chain, and central's only way led through south, which [waited on an empty disk](bugs/waiting-node-relays-nothing.md). With that fixed, a third run was clean |
 | `stale` | A stray signal woke a paused node early. With that time corrected, the record is clean. Not run again |
 | `last_copy`, `holes` | Their known issues: 90 wrong answers, and 31 stalls |
 

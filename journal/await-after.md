@@ -4,7 +4,7 @@
 
 `after` meant both "I have seen this" and "wait for this". A session's `set` may end in doubt, and then get `stale_token` wherever it is sent again.
 A library cannot tell a lost copy of it from a late one. To get the next edit of that item through, it had to strike the id or force the `set` in,
-and [each choice gets one history wrong](bug-remove-skipped-a-set-in-doubt.md#why-no-library-can-end-them): `replays-07` and `replays-08`.
+and [each choice gets one history wrong](bugs/remove-skipped-a-set-in-doubt.md#why-no-library-can-end-them): `replays-07` and `replays-08`.
 
 ## The choice
 

@@ -90,8 +90,8 @@ The next thing to try is to cut eagerly only while neither end is short of CPU, 
 - A sudden cap slows claims for 3 to 5 s. Later, each overshoot of the window costs a second or so.
 - A heal under the cap fails some claims, and the catch-up after it can shed local calls for want of CPU.
 - In one run, a single region led nearly all shards, so the cap was 38% of its traffic. Most claims failed. That was before the last two steps, and was not run again.
-- A catch-up closed its window behind lanes that were jammed by a lack of CPU. That is [fixed](bug-catch-up-yielded-for-ever.md).
+- A catch-up closed its window behind lanes that were jammed by a lack of CPU. That is [fixed](bugs/catch-up-yielded-for-ever.md).
 - `stress-05` showed the rest. At `--scale 0.04`, a sudden cap at a quarter of the leader's traffic had all 1,024 shards hold elections within seconds, and those then filled the links.
   In 30 s, 12,800 calls were refused and 6,300 ended as `unknown`. Local edits went on, and all were level 15 s after the cap.
   A later run at `--scale 0.01` shows the order of events. For the first 3 s the nodes sent over twice what the cap carries, and refused nothing. Elections, dropped frames and `no_majority` came before the first `link_full`, or with it.
-  So the queue forms in the network, where no frame's wait shows it, and heartbeats wait in it too. That is [fixed](bug-sudden-cap-passed-for-a-cut.md).
+  So the queue forms in the network, where no frame's wait shows it, and heartbeats wait in it too. That is [fixed](bugs/sudden-cap-passed-for-a-cut.md).

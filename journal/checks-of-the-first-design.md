@@ -43,7 +43,7 @@ The counts are of the run above. [The older audit](audits.md#each-promise) has i
 
 | By | What |
 |---|---|
-| Seeds | 29 at first, nearly all kept as stories: [the list](simulation.md#bugs-found). [More came later](README.md#bugs). The worst gave one turn two outcomes, when a new leader had to read a list from its store. Another let a catch-up skip a list. |
+| Seeds | 29 at first, nearly all kept as stories: [the list](simulation.md#bugs-found). [More came later](bugs/README.md). The worst gave one turn two outcomes, when a new leader had to read a list from its store. Another let a catch-up skip a list. |
 | Restating the rules for the models | six: [the list](model-checking.md#what-was-found) |
 | The older audit | a damaged store hid acknowledged edits for some seconds: [the account](audits.md#what-it-found) |
 | Fuzzing | five, each needing a peer that lies or damage that keeps its checksum: [the list](#what-fuzzing-found) |

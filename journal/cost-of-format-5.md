@@ -35,9 +35,9 @@ The smaller runs had six cores of a busy machine, the `quick` profile and their 
 | One long step on the worker | Not at scale 0.025. In 69 s one node had 13 half-turns of over 15 ms, the longest about 30. They came when collections began |
 | One dear function | No. With few reads at scale 0.06, a node took 22% more samples than with `0a842926`, spread over everything. The allocator's share was alike |
 | All shards collect at once | A budget for each host changed nothing: a p99 of 37 ms against 34. Dropped |
-| [The bound on what a start replays](bug-logs-in-memory-were-bounded-by-count.md) brings rounds of checkpoints | They did begin at 42 s, against 57. Now only shards above the mean are hurried, and only while the bound is passed. Kept, but the table shows no gain |
+| [The bound on what a start replays](bugs/logs-in-memory-were-bounded-by-count.md) brings rounds of checkpoints | They did begin at 42 s, against 57. Now only shards above the mean are hurried, and only while the bound is passed. Kept, but the table shows no gain |
 
-Next, time the parts of each turn at scale 0.2 itself, on a real disk. Then build the allocator [with its large pages](bug-long-edits-passed-the-budget.md), which was not tried.
+Next, time the parts of each turn at scale 0.2 itself, on a real disk. Then build the allocator [with its large pages](bugs/long-edits-passed-the-budget.md), which was not tried.
 
 A later pair of runs had one worker a node, a full cache and 341 shards, at scale 0.05 with 500,000 reads in place of 900,000. Both builds had the same tail, with a p99 of 25 to 200 ms from second to second, since the six cores were nearly full.
 West's worker took 12% more samples than that of `0a842926`, which was a release build where the other was `quick`. The excess lay in the lattice, the tokens and the replica alike, and in no one function.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every replica decides a claim by its own count, so [a count that depends on the order of arrival](bug-a-batch-forked-a-list.md) makes two winners. Short items and long ones had separate code for places, and the long one's [took up to minutes](bug-a-few-batches-hung-every-node.md).
+Every replica decides a claim by its own count, so [a count that depends on the order of arrival](bugs/a-batch-forked-a-list.md) makes two winners. Short items and long ones had separate code for places, and the long one's [took up to minutes](bugs/a-few-batches-hung-every-node.md).
 Old and new nodes also have to decide alike during an upgrade.
 
 ## Places

@@ -7,10 +7,10 @@ the true order across a cut, so each edit guessed a *place*. A decrease could th
 
 | Wrong answer | The guess |
 |---|---|
-| [The repeat of a decrease took too little](bug-jumps-overtook-a-repeat.md) | The repeat goes above its first copy by the clock |
-| [An add at an empty disk vanished](bug-old-decrease-took-an-add-at-an-empty-disk.md) | The add goes above earlier decreases by the clock |
-| [A prepared decrease took a later queued add](bug-decrease-took-an-add-across-the-outbox.md) | An add is safe only if it names every earlier decrease, and no store has those names |
-| [A second checkout lost a part of a decrease](bug-partly-displaced-decrease-was-spent.md) | A loan lends all of a sight or none, where a part is due |
+| [The repeat of a decrease took too little](bugs/jumps-overtook-a-repeat.md) | The repeat goes above its first copy by the clock |
+| [An add at an empty disk vanished](bugs/old-decrease-took-an-add-at-an-empty-disk.md) | The add goes above earlier decreases by the clock |
+| [A prepared decrease took a later queued add](bugs/decrease-took-an-add-across-the-outbox.md) | An add is safe only if it names every earlier decrease, and no store has those names |
+| [A second checkout lost a part of a decrease](bugs/partly-displaced-decrease-was-spent.md) | A loan lends all of a sight or none, where a part is due |
 
 Each had been patched: jumps to the clock, holds, loans, spared rows. Each patch left a rarer case.
 

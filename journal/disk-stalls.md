@@ -88,6 +88,6 @@ left. The test was `backlog.toml` at scale 0.02 with a cut of 200 s, and the hea
 
 The disk still filled, since the log of ordinary traffic also grows back fivefold at a heal. **Not kept.** An earlier checkpoint
 cannot help either: the log is kept for 65 s for the sake of edit ids, whatever the store has. The cure is to keep ids apart
-from the log. That has since been done, and [the pause is back](bug-heal-filled-the-disk.md).
+from the log. That has since been done, and [the pause is back](bugs/heal-filled-the-disk.md).
 
 **Not tried:** checkpoints every 60 s in place of 30. That should nearly halve what is appended, but doubles what a restart replays.

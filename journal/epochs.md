@@ -18,7 +18,7 @@ etcd's restore can raise the revision, Kafka's consumers carry a leader epoch, a
 A list's epoch is the time of its shard's last loss of unnamed turns, and its own lineage (`recovery/epochs.rs`). A token carries the earliest epoch in which it has seen a turn, so a join takes the minimum.
 Under an earlier epoch, reads, new ordered operations and edits that take something get `session_lost` at once. Adds are taken and repeats get their outcomes, and both keep the old epoch.
 
-[An earlier fix](bug-token-from-a-lost-history.md) had turned this down, since it ends sessions that lost nothing. It does: they get one `session_lost`, as after a restore. That is an explicit refusal after an operator's word, and the alternative was wrong answers.
+[An earlier fix](bugs/token-from-a-lost-history.md) had turned this down, since it ends sessions that lost nothing. It does: they get one `session_lost`, as after a restore. That is an explicit refusal after an operator's word, and the alternative was wrong answers.
 
 | Tried | Why it went |
 |---|---|
@@ -36,7 +36,7 @@ The price is that a dated lineage has 2^34 turns, over a year of 500 a second on
 ## Ids
 
 Take two histories. A fast device's claim won and was lost, and its repeat comes at the time in its id. Or a right device sends that id for the first time. Disks and request are alike, so only refusing both is right.
-**The bar after a loss must equal the lead that ids may have.** [A bar of 90 minutes](bug-fast-devices-lost-claim-ran-again.md) had been built and undone. Nobody had tried the other side of the equation: both are now 60 s.
+**The bar after a loss must equal the lead that ids may have.** [A bar of 90 minutes](bugs/fast-devices-lost-claim-ran-again.md) had been built and undone. Nobody had tried the other side of the equation: both are now 60 s.
 
 The libraries already took the nodes' time for their ids, within 5 s. So only a caller's own id from a wrong clock is newly refused.
 

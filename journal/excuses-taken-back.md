@@ -14,10 +14,10 @@ A model that had written none of the checks held each against the promises, and 
 | Erased outcomes | All but a repeat that came with a list | No lookup or repeat shows one under a token that covers the erase | Nothing |
 | A decrease that a checkout carries | Counting in both rounds, or in neither | The next round gets what the receipt leaves, as far as the receipt tells | The checker's own model of a store, which carried nothing |
 | `behind` for an item in doubt | Any list with 65 edits, or with nine and a second copy | Besides, one token must cover nine, and one of them must be from another node | Seed 2688, while all 65 had to be behind one token: its filters erred with 62 |
-| The simulator's import | Small caches, and any harm to a disk | Only harm after the backup began | [40 of 150 seeds](bug-import-never-met-its-list.md) |
+| The simulator's import | Small caches, and any harm to a disk | Only harm after the backup began | [40 of 150 seeds](bugs/import-never-met-its-list.md) |
 | `stress-03` | No claim decided; four nodes; the first 10 s | Every claim is decided on the slow disks, none ever gets `no_majority`, and every shard comes to order at every node | Nothing |
 | A bare majority's progress | Every link that drops frames while heartbeats pass was mended first | Those to the other regions stay, unless the majority needs a way round | Nothing in seeds 0 to 2,999, with the demand made of each that has such a fault |
-| Sweeps | Overflows, debug assertions, repeated offers, and four features | They have them all | [A repeated offer](bug-repeated-offer-gave-a-later-list.md), in one seed of 3,000 |
+| Sweeps | Overflows, debug assertions, repeated offers, and four features | They have them all | [A repeated offer](bugs/repeated-offer-gave-a-later-list.md), in one seed of 3,000 |
 
 `order-11:OLD=1` is back, and passes. So are the new sessions of `libraries-23` and `libraries-24`, each with an exact count.
 The first gets 5 where it once asked for 3: neither the session nor the emptied node has seen any milk, and a decrease takes only from what it saw.

@@ -59,7 +59,7 @@ from it (seeds 34824, 36833 and 68593 of `c7dca65`). It now makes the same allow
 ### What remained
 
 Clients take the time from the nodes. So after an hour of believed wrong clocks their ids bear those out, and the outcomes are dropped, as they must be
-under right clocks. With one number for the horizon, right ids were then refused until that time came. [The set of intervals](bug-no-claims-after-wrong-clocks.md)
+under right clocks. With one number for the horizon, right ids were then refused until that time came. [The set of intervals](bugs/no-claims-after-wrong-clocks.md)
 that was set aside above has since been built.
 
 ## What a copy lacks
@@ -73,7 +73,7 @@ and each passes on its own copy's mark, in a repair too.
 
 `not_found` and `id_expired` now take a turn, as an operation without a step (`order/lookup.rs`). That counts every
 hold without a rule of its own. An expiry raises a number in the list's agreed state, by the *id's* time and not the
-clock's, so a wrong clock leaves no mark on later ids. Every replica skips a step under such an id. (The number has since become [a few intervals](bug-no-claims-after-wrong-clocks.md).)
+clock's, so a wrong clock leaves no mark on later ids. Every replica skips a step under such an id. (The number has since become [a few intervals](bugs/no-claims-after-wrong-clocks.md).)
 
 Asking a majority what it holds would cost no entry, but an offer that is still in flight could be held a moment later.
 

@@ -35,7 +35,7 @@ In one, the nodes had yet to rejoin. The rest:
 ## An edit that was refused in a case's set-up
 
 `clocks-10` failed in CI after it had passed on the same commit. Repeated on a busy machine, it failed 4 runs of 34.
-The fault was the store's: [a jump of the voted time passed for a delay](bug-jump-of-the-voted-time-refused-an-edit.md).
+The fault was the store's: [a jump of the voted time passed for a delay](bugs/jump-of-the-voted-time-refused-an-edit.md).
 
 ## An attempt that met its deadline
 
@@ -43,4 +43,4 @@ The conformance row "add that meets `no_replica…`" failed once on a busy machi
 If that falls while an attempt is under way, the client cannot know its fate, so Unknown is right. In 360 more runs of the row that happened once.
 The suite now allows that once for a row, if the call lasted to its deadline. The next 30 runs of the row must then all end in the refusal.
 A first form took any one refusal in five more runs. A review showed that a client which wrongly says Unknown half of the time then nearly always passed.
-A second review measured the present form with eight runs, and worked out that with 30 it keeps 96% of the original's catches of a client that is wrong one time in ten. [The libraries now avoid that attempt](bug-last-attempt-turned-a-refusal-into-doubt.md), and the allowance is gone.
+A second review measured the present form with eight runs, and worked out that with 30 it keeps 96% of the original's catches of a client that is wrong one time in ten. [The libraries now avoid that attempt](bugs/last-attempt-turned-a-refusal-into-doubt.md), and the allowance is gone.

@@ -76,7 +76,7 @@ holes showed lists without a won claim. None of those stranded a shard; a story 
 - **Two damaged logs checked each other's reads.** And a replica passed for whole as soon as its log was, a second before the entries were applied. An answer to a fetch now says whether its sender is in that doubt.
   The price: while every replica in reach is, reads get `behind`.
   That also closed a sound heir which had merely heard of one damaged peer, for as long as it was cut off. An heir that has run since before its move has shown nothing that it could have lost,
-  so it answers `unverified`. One that had restarted before it applied its seat's log could not tell itself from a wiped one, and [refused until later](bug-restarted-heir-refused-reads.md).
+  so it answers `unverified`. One that had restarted before it applied its seat's log could not tell itself from a wiped one, and [refused until later](bugs/restarted-heir-refused-reads.md).
 - **A refill clung to a damaged source** for ever, over an object that the source could not send, though a whole peer had come up. It is now left as an ailing one is.
   So is a source with fragments, which may have lost outcomes and does not say so (seed 850 with `log-holes` on `c7dca65`).
 - **A session was told that it was lost** once its own node had answered, though a third had said that edits waited behind its hole.
@@ -119,7 +119,7 @@ fetched records and in stores too, and excuses an edit only when the last of the
 ## Still open
 
 An entry that is in no log stops the piecing for every list, also if its own list has a whole row that includes it. A list that has rotted in the up-to-date stores
-is then reported as lost, and waits for `accept-loss`. That used to give up its later claims, and now [takes them from the logs](bug-accepted-loss-gave-up-logged-claims.md#taking-turns-from-the-logs).
+is then reported as lost, and waits for `accept-loss`. That used to give up its later claims, and now [takes them from the logs](bugs/accepted-loss-gave-up-logged-claims.md#taking-turns-from-the-logs).
 
 To do so without the operator was weighed, and not built. Nothing tells which list a lost entry was of. A list with a later entry could show by its turns that it has missed none,
 unless that entry only repeats a turn. But the other lists of the same rotten block have no such entry, so the shard would wait for the operator all the same.

@@ -58,7 +58,7 @@ A first single run of the second row gave 354, which was luck. Both are taken ba
 ## Still slow
 
 - The first candidate may nominate one follower, and then another whose log is longer still. Both stand in one term. The loser has offered its claims to itself,
-  and offers them to the winner only after a timeout, so they wait 1,350 ms in a story. That is [fixed](bug-offer-waited-for-a-beaten-candidate.md).
+  and offers them to the winner only after a timeout, so they wait 1,350 ms in a story. That is [fixed](bugs/offer-waited-for-a-beaten-candidate.md).
 - With north away, the way by the witnesses is longer, and each second's p99 is 280 to 300.
 - A node that is cut off keeps its claims for 400 ms before it knows. Those that must then resend take a second, and those in doubt that need another's edit wait for the heal.
 - Claims that need the healed node wait until 0.7 s after the heal, though heartbeats pass within 0.15 s. That was not traced.

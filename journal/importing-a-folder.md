@@ -36,5 +36,5 @@ Such a folder now says which shards it was made for.
 - A removal that the folder has collected is gone, so the cluster keeps that item. It is printed as a difference.
 - A claim that the folder had only witnessed, and not applied, is not seen. Its item's adds come without it.
 - An edit that was also sent to the cluster, and that was removed and forgotten there, comes back. That is the limit of any [given-up disk](../docs/faults.md).
-- A node with a hole in its log still [waits for every region](bug-leaving-node-erased-its-loss.md) before it leaves. An import lets an operator end that wait without a loss.
+- A node with a hole in its log still [waits for every region](bugs/leaving-node-erased-its-loss.md) before it leaves. An import lets an operator end that wait without a loss.
 - Shards are read one after another, and every list is sent, changed or not.

@@ -18,7 +18,7 @@ The result is still one ordinary delta, so replicas have no new message.
 | The shard claims a dot that the list lacks | The row comes under an alias of its origin, which no shard claims |
 | Collected removals, checkouts, erases | What the folder has had, and does not show, is taken by a removal that the import makes |
 | Older folders | Every dot that the folder has seen counts as seen, with or without a row. A marker dot holds the latest turn that was imported |
-| Claims | The outcome says how much was won, and the longest start of the agreed replay that comes to that stays out. If any row was removed or the list was collected, [the item is in doubt](bug-import-guesses-what-a-claim-won.md). An earlier import's rows are taken back |
+| Claims | The outcome says how much was won, and the longest start of the agreed replay that comes to that stays out. If any row was removed or the list was collected, [the item is in doubt](bugs/import-guesses-what-a-claim-won.md). An earlier import's rows are taken back |
 | Sums | They replace the live rows if those are an earlier state, and come beside them if nothing is shared. A counter gets one correcting row, which also stands for takes and resets |
 | Forgotten ids | They travel in the text of an unset that takes nothing, until a collection takes them in. That needs format 5 |
 

@@ -15,11 +15,11 @@ A call, `prepare` and the copy that a text carries each chose a token in their o
 
 | Invariant | Bugs that broke it |
 |---|---|
-| 1 | [Another's text](bug-anothers-text-and-what-its-sender-sees.md), [a settled claim](bug-retried-remove-after-a-settled-claim.md), [rescues](bug-rescue-mistook-whose-edits-it-had-read.md) |
-| 2 | [A named remove](bug-named-remove-was-sealed-blind.md) |
-| 3 | [Replays](bug-replay-after-a-brief-claim.md) |
-| 4 | [A set in doubt](bug-remove-skipped-a-set-in-doubt.md) |
-| 5 | [`prepare`](bug-prepared-texts-at-their-bounds.md), [a failed rescue](bug-failed-rescue-stopped-reads.md) |
+| 1 | [Another's text](bugs/anothers-text-and-what-its-sender-sees.md), [a settled claim](bugs/retried-remove-after-a-settled-claim.md), [rescues](bugs/rescue-mistook-whose-edits-it-had-read.md) |
+| 2 | [A named remove](bugs/named-remove-was-sealed-blind.md) |
+| 3 | [Replays](bugs/replay-after-a-brief-claim.md) |
+| 4 | [A set in doubt](bugs/remove-skipped-a-set-in-doubt.md) |
+| 5 | [`prepare`](bugs/prepared-texts-at-their-bounds.md), [a failed rescue](bugs/failed-rescue-stopped-reads.md) |
 
 ## What stays
 

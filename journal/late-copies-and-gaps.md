@@ -23,7 +23,7 @@ its way, which then counted. An edit that is already removed when it is taken no
 
 Rows behind a gap in a writer's numbers cannot be dropped for 30 days, and counted for nothing: 75,000 changes by 0 left 30 MiB in an
 empty list. Now 16,384 are taken and the rest refused. Writers were unbounded in the same way, and are now held to 65,536. Neither counts
-against the items' 16 MiB, since removing items would then make no room. A `remove` was never refused, so those piled up behind a gap, until they got [a bound too](bug-removes-behind-a-gap.md).
+against the items' 16 MiB, since removing items would then make no room. A `remove` was never refused, so those piled up behind a gap, until they got [a bound too](bugs/removes-behind-a-gap.md).
 
 One such row also kept every edit that had seen it from being summed. Now the fold goes around it, and takes the amount that
 leaves the total as it was. That is not quite exact. The missing edit comes after the summed ones, and before the row that they saw,
@@ -55,7 +55,7 @@ Where a removal is concurrent with many blind decreases, the cost is still their
 
 ## What an old disk cannot do
 
-The common cases of both were [cured later](bug-edits-from-a-returning-disk.md). The proofs still hold for the rest.
+The common cases of both were [cured later](bugs/edits-from-a-returning-disk.md). The proofs still hold for the rest.
 
 A `remove` at an old disk may have seen only some of the edits that the others have since summed. It leaves the sum, as the rule for a
 node that could not get the list says. Taking just its part is impossible in a list whose size does not grow with its past:
@@ -174,4 +174,4 @@ every later add. But the log has a retirement before any row that saw it. So a r
 until it catches up. It has Bob's edit, not agreed, and a token that names one retirement and not Bob's origin. It has just the same if Bob's edit
 never left `a` and another origin was retired, and then 0 is right. To tell these apart a token must say which origins were retired, for as long
 as an old disk may return, and retiring exists to stop that. So the disk leaves the edit, which is the safe side.
-It now [refuses the read](bug-old-disk-shows-what-a-set-replaced.md) meanwhile.
+It now [refuses the read](bugs/old-disk-shows-what-a-set-replaced.md) meanwhile.

@@ -6,37 +6,37 @@ The first four lists are from before [the present lattice and claims](README.md#
 ## Ordered operations and losses
 
 - With four stores rotted and one whole but behind, a backup exited with 1 after 64 s, rather than with 3. That was seen twice.
-- Random repeated losses with every store rotted often never end, on `c538134` and since. That fits [a known issue](bug-second-loss-of-a-list.md), but was not traced.
+- Random repeated losses with every store rotted often never end, on `c538134` and since. That fits [a known issue](bugs/second-loss-of-a-list.md), but was not traced.
 - A restored founder that restarts between the survey and its entry may lose its mark, and its shards then wait for `accept-loss`.
-- In an accepted loss, a replica that gathers the logs after a new leader has begun them again takes none of their old entries. [One seed](bug-two-replicas-began-one-lineage.md) showed a replica doing so.
+- In an accepted loss, a replica that gathers the logs after a new leader has begun them again takes none of their old entries. [One seed](bugs/two-replicas-began-one-lineage.md) showed a replica doing so.
 - A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.
-- If two replicas ever begin one lineage, [the repair's empty edit](bug-edit-on-an-unstored-lineage.md) no longer makes the one at the lower turn fetch the other's copy. Three tries did not get two to begin.
+- If two replicas ever begin one lineage, [the repair's empty edit](bugs/edit-on-an-unstored-lineage.md) no longer makes the one at the lower turn fetch the other's copy. Three tries did not get two to begin.
 - After an accepted loss, a repeated claim can answer `lost` though that shopper's claim survived.
 - Each repeated request for a log in an accepted loss encodes the whole log again. That was not tried with many shards, large logs or thin links.
 
 ## Edits
 
-- A collection keeps adds for standing decreases that are not settled, but not for [hidden ones](bug-hidden-decrease-outlived-its-add.md).
+- A collection keeps adds for standing decreases that are not settled, but not for [hidden ones](bugs/hidden-decrease-outlived-its-add.md).
 - A fresh token from an edit at an empty disk could get `token_too_old` elsewhere. [The audit has since seen that](audits.md#the-runs-on-4531b48) with an old disk.
 
 ## Clients
 
 - A session that is opened with another's token takes it for the stored one, though that session may have seen more since it replayed a call.
 - Over HTTP, an `unknown` names no id if a step's long answer doubles as JSON and its household has no room left (`to_json` in `node/src/http/lists.rs`). That matters only to a caller who left the id to the node, which no library does.
-- **Seen:** with 1,000 lists in Python's or TypeScript's `client.watch` on busy cores, a session that edits five times a second was shown nothing for 5 to 20 s. That was before [a like fault](bug-busy-sessions-starved-a-watch-of-many.md) was fixed.
+- **Seen:** with 1,000 lists in Python's or TypeScript's `client.watch` on busy cores, a session that edits five times a second was shown nothing for 5 to 20 s. That was before [a like fault](bugs/busy-sessions-starved-a-watch-of-many.md) was fixed.
 - Without `--json`, `trellis lists` prints a line break and a backslash with an `n` alike.
 - After a session has settled another's edit, many concurrent reads could make a repeat's token too long for a request.
 
 ## Disks and operating
 
-- [The report of a lost slot](bug-last-write-damaged.md) is off at the first start on an older build's folder, and after an upgrade on a full disk.
+- [The report of a lost slot](bugs/last-write-damaged.md) is off at the first start on an older build's folder, and after an upgrade on a full disk.
 - No test of the log would notice if a start failed to take back `has_whole_tail`, or set it on a full disk. Each was broken on purpose, and the real code was right in 50,000 cases for the first.
 - A change of members that finds a majority only at its second look was checked against the older map.
 - **Seen once:** with lost lists that nobody had accepted, replacing every node did not end in 100 s.
 - **Seen once:** three regions took no claims, even after `vouch`, after overlapping changes of address and an emptied disk.
 - By reading, `node add` and `node remove` could act on another cluster whose node has a member's address, and `accept-loss` could take its list of destroyed disks from there.
 - **Seen once each:** after an upgrade, `status` called a sound disk copied or old. With a restored folder's shard file and catalog deleted, `/readyz/ordered` said 200 while claims got `no_majority`.
-- In 23 of 63 states with rot in both a log and a store, mostly aimed at the log's end, a backup passed for whole over a true loss. That looks like [a known issue](bug-loss-without-a-trace.md), but was not traced.
+- In 23 of 63 states with rot in both a log and a store, mostly aimed at the log's end, a backup passed for whole over a true loss. That looks like [a known issue](bugs/loss-without-a-trace.md), but was not traced.
 - On ZFS or compressed btrfs, one rotten bit fails a whole record of 128 KiB, which would stop the node.
 - A page that is still in memory can pass for a sound neighbour of one that cannot be read.
 - `accepted.state` has no copy.
@@ -88,4 +88,4 @@ The story was meant to show [the audit's `no_majority`](audits.md), and did not.
 ## A hole that stayed open
 
 **Seen:** in seed 325 `--with old-disks` on `1948302f`, the only failure of 400, one replica still had a hole in its store 17 s after two nodes were vouched for. Four nodes had crashed at once, and several disks were harmed.
-Every shard ordered, and reported lost edits that nobody accepted. It was not traced. Its trace is the same without [the fix for gaps](bug-one-peers-word-filled-a-gap.md) and [that for outrun answers](bug-answer-was-outrun-by-its-own-life.md).
+Every shard ordered, and reported lost edits that nobody accepted. It was not traced. Its trace is the same without [the fix for gaps](bugs/one-peers-word-filled-a-gap.md) and [that for outrun answers](bugs/answer-was-outrun-by-its-own-life.md).

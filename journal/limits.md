@@ -17,7 +17,7 @@ so each pair was reviewed for something that tells the two apart, or one answer 
 | Three regions wait for an entry that has died | Believe the restarted disk | In the twin, which is a story, one old disk gives a second winner |
 | So does a shard with a hole, an empty disk and a restart | The same | That forks the twin too. It harms three disks of five, so this wait is a choice of safety over time, which no promise forces |
 | New ids are refused after all clocks were ahead | Keep exactly the ids that expired early, or a filter of them | Nothing shows at the time that they are early, so that is every id for good. A filter of fixed size fills up. Numbered requests would do, but are another API |
-| Stamps stay ahead after all clocks were | Let them fall back | They must rise along a list. The same was once said of *most* clocks, [wrongly](bug-stamps-stay-in-the-future.md) |
+| Stamps stay ahead after all clocks were | Let them fall back | They must rise along a list. The same was once said of *most* clocks, [wrongly](bugs/stamps-stay-in-the-future.md) |
 
 Those eleven issues, and what is left of the stamps', are now in [the fault model](../docs/faults.md). Four were not moved with them:
 

@@ -5,9 +5,9 @@ A fourth took several of them back, and read [from 7b1b53bb](#checks-and-promise
 
 - **Seeds waited out a known bug** (`outlast_the_ids_of_fast_devices`). After an accepted loss, a seed with wrong devices waited until every id that was sent lay in the past. **Taken back:** the store is fixed, and the wait is gone.
 - **`behind` after a plain retry** (`crates/check/src/list/refusals.rs`, `is_copy`). Any second attempt under an id now counts as a second copy, even at the same node with a sound disk. Before, it had to be at another node, or passed on. It could hide a needless doubt, which blocks reads and claims, on a list with 10 to 64 edits. **Not justified:** one sound replica makes one copy. It has since been narrowed again.
-- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bug-unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified in part:** the guarantees allow it for a majority's harm. But rot in one shard excused all of its node's. That passed over [a bug](seeds-that-did-not-settle.md#91030698-on-0a842926-fixed), and it took a stricter trial to show a gap in the fix. **Taken back:** rot now excuses only the shard that it has hit.
+- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bugs/unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified in part:** the guarantees allow it for a majority's harm. But rot in one shard excused all of its node's. That passed over [a bug](seeds-that-did-not-settle.md#91030698-on-0a842926-fixed), and it took a stricter trial to show a gap in the fix. **Taken back:** rot now excuses only the shard that it has hit.
 - **Stored sizes in `tombstones`** (`crates/bench/src/cast/tombstones.rs`, `crates/cli/tests/scenarios.rs`). Both limits were raised after the test had failed. Those on a claim's bytes are as they were.
-  - A changed quantity was allowed 52,480 bytes and 9,000 for ids, where it could add 16,384. About 25 KB beyond the ids were measured, and their cause was only read. It could hide a doubling of what is never summed. **Taken back:** [the bytes are gone](bug-decreases-kept-summed-spans.md), and the limit is 16,384 beside the ids.
+  - A changed quantity was allowed 52,480 bytes and 9,000 for ids, where it could add 16,384. About 25 KB beyond the ids were measured, and their cause was only read. It could hide a doubling of what is never summed. **Taken back:** [the bytes are gone](bugs/decreases-kept-summed-spans.md), and the limit is 16,384 beside the ids.
   - `stored_vs_fresh` first takes off 18,000 bytes for ids, so a list of 12 times a fresh one's size reads as 1.00. At the scenario's full size it now takes off 300,000, where it took 49,152. **Justified** by the 30 days of an id, but the figure no longer means what its name says.
   - The lists that were churned during the cut now get a claim after the heal, before they are weighed. That could hide a list which is collected only once it is used again.
 - **The cap of 64 KiB on forgotten ids is gone** (`crates/lattice/tests/lattice/writers.rs`). 50,000 ids may take 200 KB, and that test does not hold the new cap of 4 MiB. It could hide growth without bound, in memory that counts towards no list's share. **Justified in part:** a writer's 30 days need the ids, and `any_number_of_ids_takes_at_most` now holds the cap, at 7 MiB on disk with writers' ids, and 15 in memory.
@@ -54,11 +54,11 @@ A fourth took several of them back, and read [from 7b1b53bb](#checks-and-promise
 
 The conformance table's prepared ids are above.
 
-- **`stress-05` allows 20 calls in doubt** (`tests/cases`), where it allowed none, and has left the expected failures. The limit was raised after three runs of nine had failed, each with one. It could hide twenty times what was measured. **Not justified:** the guarantees allow `unknown`, but the new limit is not as strict, and nothing derives it. No test now fails for the few that the known issues admit at this cap. The old demand has since come back as `STRICT=1`, outside CI. After [six causes were fixed](bug-full-links-left-claims-in-doubt.md) it still failed 4 runs of 24, so the limit of 20 stands, and is still not justified.
-- **The starved node's story claims with `sync: session`** (`crates/sim/tests/bugs/queues.rs`), and is no longer a known issue. It has three moments in place of one, but the default claim that failed is told no more, and no reason is given. It could hide `no_majority` or `unknown` for just that claim. **Not justified:** [the fix](bug-late-heartbeats-passed-for-no-majority.md) should pass the old story too. It has since been put back, and passes. The starved audit was not run again.
+- **`stress-05` allows 20 calls in doubt** (`tests/cases`), where it allowed none, and has left the expected failures. The limit was raised after three runs of nine had failed, each with one. It could hide twenty times what was measured. **Not justified:** the guarantees allow `unknown`, but the new limit is not as strict, and nothing derives it. No test now fails for the few that the known issues admit at this cap. The old demand has since come back as `STRICT=1`, outside CI. After [six causes were fixed](bugs/full-links-left-claims-in-doubt.md) it still failed 4 runs of 24, so the limit of 20 stands, and is still not justified.
+- **The starved node's story claims with `sync: session`** (`crates/sim/tests/bugs/queues.rs`), and is no longer a known issue. It has three moments in place of one, but the default claim that failed is told no more, and no reason is given. It could hide `no_majority` or `unknown` for just that claim. **Not justified:** [the fix](bugs/late-heartbeats-passed-for-no-majority.md) should pass the old story too. It has since been put back, and passes. The starved audit was not run again.
 - **`id_expired` in all of a shard** (`crates/sim/src/demands/losses.rs`, `may_be_given_up`). Any id from before `accept-loss` that has no stored outcome may get it, if the shard had lost an object, or one node that took the word said that it did not order there. It could hide needless expiry in a sound shard that was only cut off at that node, or beside one lost list. **Justified in part:** such an id must not run again, and may never get an outcome. But `docs/recovery.md` allows it only where disks, log entries or names were given up, and the simulator took the node's own account. **Taken back:** the world must also have harmed most of that shard's seats, lost an entry, or harmed a disk in an outage. A new tenant beside a harmed disk counts as harmed.
 - **`invalid` for an id of a lost turn** (`crates/sim/src/clients/mod.rs`, `demands.rs`). `IdAhead` passes for `overloaded`, and counts as a healed cluster's last word. Nothing checks that the id is ahead, so it could hide `invalid` for a right one. Unlike an expired id, it may be decided later. The fast device's story in `logged_turns.rs` now expects it too. **Justified in part:** expiring such ids shut out right ones. But a refused repeat of a lost claim no longer bars the next one, which may run when its time comes. That is a known issue. **Taken back:** the id must have been over 9 s ahead when it was sent, by the slowest clock so far.
-- **The simulator's operator asks the product who takes a word** (`crates/sim/src/demands/restarts.rs`, `ShardStatus::take_a_word`). It had its own copy of the rule. A needless refusal now also excuses the wait, or an accepted loss. **Justified in part:** the rule refuses less than before, and the world must still have harmed a majority. But no seed could catch a mistake in it there. **Taken back:** `demand_that_words_are_taken` judges each refusal by what the world has done to the disk, and at once [found a bug](bug-answer-was-outrun-by-its-own-life.md).
+- **The simulator's operator asks the product who takes a word** (`crates/sim/src/demands/restarts.rs`, `ShardStatus::take_a_word`). It had its own copy of the rule. A needless refusal now also excuses the wait, or an accepted loss. **Justified in part:** the rule refuses less than before, and the world must still have harmed a majority. But no seed could catch a mistake in it there. **Taken back:** `demand_that_words_are_taken` judges each refusal by what the world has done to the disk, and at once [found a bug](bugs/answer-was-outrun-by-its-own-life.md).
 - **`members-08` takes a new id after every `id_expired`** (`tests/cases`). It could hide the expiry of ids from after the word, for up to 15 s, also in shards that lost nothing. **Justified in part:** ids from before the loss must now expire, but one new id for each word would do. **Taken back:** it now takes just that one.
 - **`libraries-31`** (`tests/cases`, `shoppers.py`, `ledger.py`) checks many more kinds of call, and the view under a queued removal. Three things are looser.
   - Its histories have 100 steps where they had 120, and a quarter of them queue an edit, where 30% did. No reason is given.
@@ -96,22 +96,22 @@ Each deleted row has a fix, and nearly all have a test that is no longer expecte
 
 | Row | What stays, or was not shown |
 |---|---|
-| Starved nodes say `unknown` or `no_majority` | [Both still happen](bug-late-heartbeats-passed-for-no-majority.md) |
-| A counter's repeat counts twice | [The counter is closed, and then counts it twice](bug-counter-counted-a-late-copy.md), unless it has kept the id |
-| A handler gets `stale_token` on every try | It still does if [its read showed the other's edit](bug-replay-after-a-brief-claim.md) |
-| A `remove` leaves a `set` in doubt | [A copy that is still on its way is missed, and a forced set can count beside unseen adds](bug-remove-skipped-a-set-in-doubt.md). Neither has a test |
-| A session stays stranded, or cannot read after a failed rescue | It still can [beside another's repeat](bug-rescue-mistook-whose-edits-it-had-read.md), or [if an edit is answered meanwhile](bug-failed-rescue-stopped-reads.md). Neither has a test |
-| A seat that passes twice waits for `vouch` | It still does [in format 4, or while an earlier tenant is away](bug-seat-that-passed-twice-counted-as-empty.md) |
-| A merge gets reads and edits shed | [One run at scale 0.03](bug-heal-settled-every-pile-at-once.md) shed none, but it lacked the TLS of the run before. A node with no CPU to spare still can |
-| `no_majority` during a move in a chain | [The cause is likely, and not proven](bug-heir-denied-its-majority.md) |
-| A surviving list reaches no emptied disk | [Its test](bug-surviving-list-reached-no-empty-disk.md) shows one step, and not the history |
+| Starved nodes say `unknown` or `no_majority` | [Both still happen](bugs/late-heartbeats-passed-for-no-majority.md) |
+| A counter's repeat counts twice | [The counter is closed, and then counts it twice](bugs/counter-counted-a-late-copy.md), unless it has kept the id |
+| A handler gets `stale_token` on every try | It still does if [its read showed the other's edit](bugs/replay-after-a-brief-claim.md) |
+| A `remove` leaves a `set` in doubt | [A copy that is still on its way is missed, and a forced set can count beside unseen adds](bugs/remove-skipped-a-set-in-doubt.md). Neither has a test |
+| A session stays stranded, or cannot read after a failed rescue | It still can [beside another's repeat](bugs/rescue-mistook-whose-edits-it-had-read.md), or [if an edit is answered meanwhile](bugs/failed-rescue-stopped-reads.md). Neither has a test |
+| A seat that passes twice waits for `vouch` | It still does [in format 4, or while an earlier tenant is away](bugs/seat-that-passed-twice-counted-as-empty.md) |
+| A merge gets reads and edits shed | [One run at scale 0.03](bugs/heal-settled-every-pile-at-once.md) shed none, but it lacked the TLS of the run before. A node with no CPU to spare still can |
+| `no_majority` during a move in a chain | [The cause is likely, and not proven](bugs/heir-denied-its-majority.md) |
+| A surviving list reaches no emptied disk | [Its test](bugs/surviving-list-reached-no-empty-disk.md) shows one step, and not the history |
 
 The journal admits these too, and the known issues lacked them. None has a test.
 
-- [A carried decrease can stay idle](bug-carried-rows-grew-with-the-square.md) beyond 16 takers, which is a wrong quantity.
-- [An old decrease can take an add at an empty disk](bug-old-decrease-took-an-add-at-an-empty-disk.md), if a wrong clock has put the list's places ahead.
-- [No loss is reported](bug-dead-runs-report-filled-a-gap.md) if a peer loses an edit after it has said that it has it. That is by reading.
-- [Receipts of given-up turns](bug-given-up-receipts.md) are in no backup, and at no replica that is refilled.
+- [A carried decrease can stay idle](bugs/carried-rows-grew-with-the-square.md) beyond 16 takers, which is a wrong quantity.
+- [An old decrease can take an add at an empty disk](bugs/old-decrease-took-an-add-at-an-empty-disk.md), if a wrong clock has put the list's places ahead.
+- [No loss is reported](bugs/dead-runs-report-filled-a-gap.md) if a peer loses an edit after it has said that it has it. That is by reading.
+- [Receipts of given-up turns](bugs/given-up-receipts.md) are in no backup, and at no replica that is refilled.
 - [Seeds 3959 and 4200669](seeds-that-did-not-settle.md) did not settle in time, and were not traced to the end.
 
 The known issues have since gained all that stays, except the handler's `stale_token` and those two seeds. Most of the new rows have no test that is expected to fail.

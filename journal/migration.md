@@ -33,7 +33,7 @@ from objects and outcomes alone. So the tool writes no log record, message or ch
   Format 3 keeps a hash of each id and not its time, so an id from a clock that is fast by more than the downtime passes for new.
   That build promised to know an id for only a minute. Carrying each remembered id over as a spent row would close this, and was not built.
 - **A second run starts over.** Going on from an earlier run's backup would silently lose whatever the old cluster took in between.
-- **The old build may change an answer of a still older one** [when it replays its log](bug-upgrade-changes-an-outcome.md), as it did in an upgrade. Format 4 replays no older log.
+- **The old build may change an answer of a still older one** [when it replays its log](bugs/upgrade-changes-an-outcome.md), as it did in an upgrade. Format 4 replays no older log.
 
 ## Checks
 

@@ -63,7 +63,7 @@ find 37 by themselves. The two adoption mistakes and `TakeAnswersToEarlierLives`
 hand. Seconds of walking did not find the two of these that we tried, and they lie outside the searched bounds, so a
 flaw of that depth could still be hiding.
 
-**Harmed disks** (`harm`) came later, with [the rules that stop a shard](bug-held-claim-in-every-hole.md) when a majority may have lost a claim. It has one entry or one offer, no messages,
+**Harmed disks** (`harm`) came later, with [the rules that stop a shard](bugs/held-claim-in-every-hole.md) when a majority may have lost a claim. It has one entry or one offer, no messages,
 and every kind of disk: old, known to be old, holed, open-ended and empty, with founders, heirs, and words for heirs and their last tenants. Restarts have no limit.
 It checks progress too: one fault never stops a shard, nor do two old or empty disks. After any two faults true words are enough, unless an heir has inherited a bar.
 
@@ -73,7 +73,7 @@ It checks progress too: one fault never stops a shard, nor do two old or empty d
 | offer | 4 | 1 | 1,050,039 |
 
 Both are clean, and so are walks with six harmed disks and two moves. All 21 planted mistakes are caught, five of them by stories.
-Writing it showed [two ways to a second winner](bug-signs-of-a-loss-were-dropped.md). It leaves out `accept-loss`, restores, a disk with two faults at once, and a follower that cast no vote.
+Writing it showed [two ways to a second winner](bugs/signs-of-a-loss-were-dropped.md). It leaves out `accept-loss`, restores, a disk with two faults at once, and a follower that cast no vote.
 
 ## What was not
 
@@ -86,7 +86,7 @@ Writing it showed [two ways to a second winner](bug-signs-of-a-loss-were-dropped
   chain as heard; the replica does where every witness vouches for it (`Report::heard_after`).
 - **Other numbers of seats**, founding a cluster, `vouch`, snapshots and partial appends.
 - **Two forgetful disks at once did lose data** under the rules of that day, and a seat that moved was such a disk. Since then [a move forgets nothing](succession.md),
-  and [the rule for rejoining](bug-two-old-disks-forked-lists.md) has changed. The models now have two such disks, founding and `vouch`.
+  and [the rule for rejoining](bugs/two-old-disks-forked-lists.md) has changed. The models now have two such disks, founding and `vouch`.
 
 ## What made it feasible
 

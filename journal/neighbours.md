@@ -96,4 +96,4 @@ On the second machine, reads took 505 ms in the peace before `every_connection`,
 - In that run, a server's unread answers failed 172 requests of the neighbour with `node_memory`. What that account holds beyond its seven
   eighths no longer counts against households, and test builds side by side then gave 63 failures before and none after.
 - Storing or collecting a full list, or an item with 30,000 recent edits, holds a worker up for 10 to 60 ms.
-- A list that waits for the leader to settle it stayed in memory for as long as the jam lasted. That is [mended](bug-untidy-lists-pinned-by-a-jam.md).
+- A list that waits for the leader to settle it stayed in memory for as long as the jam lasted. That is [mended](bugs/untidy-lists-pinned-by-a-jam.md).

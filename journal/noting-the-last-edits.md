@@ -2,7 +2,7 @@
 
 ## The problem
 
-A gap in a node's edits showed only through a later edit of the same shard. [The known issue](bug-loss-without-a-trace.md) spoke of the log's very end, but one hole in its middle was enough:
+A gap in a node's edits showed only through a later edit of the same shard. [The known issue](bugs/loss-without-a-trace.md) spoke of the log's very end, but one hole in its middle was enough:
 with 16 shards, 50 acknowledged edits vanished, `status` was clean and the backup exited with 0 (`disks-90-hole-takes-a-shards-last-edits`).
 
 ## Options

@@ -50,7 +50,7 @@ At such loads a frame holds one or two messages, and there is nothing to join.
 
 ## Not built
 
-- **One sync for each commit.** The second one [tells damage from a torn write](bug-last-write-damaged.md). On this machine's ext4, which has no journal, a third of a sync goes to writing the inode.
+- **One sync for each commit.** The second one [tells damage from a torn write](bugs/last-write-damaged.md). On this machine's ext4, which has no journal, a third of a sync goes to writing the inode.
 - **No copies at 0.01% loss.** That would save about a third of the packets, and one claim in a thousand would wait a round trip more.
 - **`sendmmsg`.** Over UDP a batch ends at a short packet, so urgent datagrams probably take a system call for every one or two. The benchmark uses the tunnel, and cannot show that.
 - **Frames that the log's thread can release without their worker.** A worker that is busy when a sync ends still writes by itself.

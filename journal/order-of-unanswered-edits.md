@@ -3,7 +3,7 @@
 ## The problem
 
 A node waits for each edit that `after` names. If that edit can never count, the later one is stuck, so the libraries strike its id.
-They also did so after refusals that pass, and [changed what sealed edits meant](bug-sealed-edit-lost-its-after.md).
+They also did so after refusals that pass, and [changed what sealed edits meant](bugs/sealed-edit-lost-its-after.md).
 
 ## Choices
 

@@ -16,11 +16,11 @@ None was timed. They were settled by the histories that each option gets wrong.
 **What the user saw.**
 - The copy in memory when `queue` is called. The copy now moves each second, so a slow page would remove what it had never drawn.
 - **Chosen:** the last view that was handed out, with the caller's own edits since. If the store shows the edit's items just as that view did, the edit takes the store's newer token.
-  A program that never asks for a view keeps the old rule, and so does one that [has got a list from the session since](bug-early-view-voided-queued-removals.md).
+  A program that never asks for a view keeps the old rule, and so does one that [has got a list from the session since](bugs/early-view-voided-queued-removals.md).
 
 **Which list is newer.** Tokens cannot be compared. So a list replaces only the very state that its watch was known to cover.
 
-**The view under a removal from an older view.** A list does not say which adds make up a quantity. Two estimates failed, and [the view now makes none](bug-view-hid-what-a-removal-spared.md).
+**The view under a removal from an older view.** A list does not say which adds make up a quantity. Two estimates failed, and [the view now makes none](bugs/view-hid-what-a-removal-spared.md).
 
 ## The test that was missing
 
@@ -31,4 +31,4 @@ It has since gained sets, decreases, claims, checkouts, a handler that passes it
 
 ## What it left open
 
-The outbox's session [saw lists that the caller had not looked at](bug-outbox-saw-for-its-session.md).
+The outbox's session [saw lists that the caller had not looked at](bugs/outbox-saw-for-its-session.md).

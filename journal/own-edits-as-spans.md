@@ -3,7 +3,7 @@
 ## The problem
 
 A token must cover every edit that its session made, and no edit of another that it was not shown. A version vector cannot: the two lie between each other in an origin's numbers.
-Names can, but a session may make any number of edits without a read. [The ninth](bug-ninth-edit-widened-a-remove.md) made the token give up.
+Names can, but a session may make any number of edits without a read. [The ninth](bugs/ninth-edit-widened-a-remove.md) made the token give up.
 
 ## The options
 

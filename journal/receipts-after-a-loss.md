@@ -11,7 +11,7 @@ And a reader tells a repeat by the list and the `stamp`. That changes a promise,
 
 | Tried or weighed | Why not |
 |---|---|
-| [Move a receipt aside](bug-given-up-receipts.md) when its position is taken again | It is what format 5 does. Only that replica's feed finds it there, and the round still comes again |
+| [Move a receipt aside](bugs/given-up-receipts.md) when its position is taken again | It is what format 5 does. Only that replica's feed finds it there, and the round still comes again |
 | Ask the seats only for their highest position and round | Replicas differ in which outcomes rot has spared. The one that a backup or a refill copies may lack a receipt that another has |
 | Ask for the whole shard's outcomes at once, with the logs | By estimate that is 65 MB from each seat to each, at the peak's size. Asking for each list, and only at the replica that begins its lineage, costs two more round trips |
 | Keep all the outcomes, not only the receipts | The retry of a claim would be told `won` for an item that the list shows as free. So an outcome for nobody takes each such position, and overwrites the old one at every replica |

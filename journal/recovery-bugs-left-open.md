@@ -15,7 +15,7 @@ It needs a mark on each batch from the host to the log's writer, and a slot that
 
 **`operators-28`.** The leaving node waits because an absent seat may have made shadows of the same edits. A shadow is worded by what its maker had merged, so two could differ under one dot, and replicas would then differ for good. To hand the waiting edits to the seats would be safe, but needs a message that they store before they answer.
 
-**A hole in one list, and a list that is pieced together.** Both still need [old entries applied list by list](bug-hole-stops-a-bare-majority.md).
+**A hole in one list, and a list that is pieced together.** Both still need [old entries applied list by list](bugs/hole-stops-a-bare-majority.md).
 
 ## A second look
 
@@ -33,8 +33,8 @@ It needs a mark on each batch from the host to the log's writer, and a slot that
 |---|---|
 | A repeat answers `lost` though that claim survived a loss | Not in a story that repeats a claim behind a lost turn at two nodes |
 | Repeated losses with every store rotted never end | A story with two such losses ended, and so did every seed with `total-loss` that was run |
-| A leaving node counts damaged peers | [True, and fixed](bug-leaving-node-counted-damaged-peers.md) |
-| A replica whose map lacks a successor does not ask it | [True, and open](bug-last-copy-at-a-next-tenant.md) |
+| A leaving node counts damaged peers | [True, and fixed](bugs/leaving-node-counted-damaged-peers.md) |
+| A replica whose map lacks a successor does not ask it | [True, and open](bugs/last-copy-at-a-next-tenant.md) |
 | No test covers `EndUnknown` | `a_start_stops_if_neither_the_last_frame_nor_the_tail_can_be_read` now does |
 | A lost session got `behind`, and then `session_lost` | By reading, it gets `behind` while any peer has edits in a job or waiting on that origin (`spread/lost.rs`). That is safe. The audit's instance was not reproduced |
 
@@ -44,8 +44,8 @@ These were not tried: logs that are gathered after a new leader has begun them, 
 
 | Bug | What was found |
 |---|---|
-| A list that reads as empty after rot has taken every trace | [The refusal](bug-nameless-list-read-as-empty.md) was built once more. Its story, the other stories of `bugs` that were run and 400 seeds passed. It was not kept, since it is the very change that had reported a loss where no list was lost |
-| A fast device's lost claim | Nothing was built. To refuse only the ids from ahead in a whole shard would merely put the repeat off until its time, when [no disk tells it from a new one](bug-fast-devices-lost-claim-ran-again.md) |
+| A list that reads as empty after rot has taken every trace | [The refusal](bugs/nameless-list-read-as-empty.md) was built once more. Its story, the other stories of `bugs` that were run and 400 seeds passed. It was not kept, since it is the very change that had reported a loss where no list was lost |
+| A fast device's lost claim | Nothing was built. To refuse only the ids from ahead in a whole shard would merely put the repeat off until its time, when [no disk tells it from a new one](bugs/fast-devices-lost-claim-ran-again.md) |
 | Rounds that come again | No fix can be whole. A list that is lost with its receipts leaves the same disks as an untouched one, whose first round must be 0. A reader may have had the lost round 0 all the same. Where the receipts survive, the list could skip their rounds. That was not built |
 | `limit_sync_all_misses` | The cluster sees the same whether a folder was moved, or was copied and its original runs behind a cut. Only a refusal of every `sync: all` after any move would be right in both |
-| A backup passes for whole after rot in a log and a store | 384 stories crossed checkpoints, later edits, rot in rows and bases, holes, a lost spare note and a second crash. The damage could not be made in 128. In 248 the backup said that it was not whole, and in 8 the edit had survived. One cause was found apart from those: [one peer's word](bug-one-peers-word-filled-a-gap.md) |
+| A backup passes for whole after rot in a log and a store | 384 stories crossed checkpoints, later edits, rot in rows and bases, holes, a lost spare note and a second crash. The damage could not be made in 128. In 248 the backup said that it was not whole, and in 8 the edit had survived. One cause was found apart from those: [one peer's word](bugs/one-peers-word-filled-a-gap.md) |

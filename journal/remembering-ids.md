@@ -3,7 +3,7 @@
 ## The problem
 
 A collection dropped an edit's rows, and raised a watermark over its id: one for each writer, and one for ids without. A watermark cannot say that an id was taken, or that it was not.
-And an id had as many fates as there were watermarks, by the request that named it. [Six bugs](bug-an-id-had-several-fates.md) came of that.
+And an id had as many fates as there were watermarks, by the request that named it. [Six bugs](bugs/an-id-had-several-fates.md) came of that.
 
 Two requests look alike: a writer's add that is ten minutes old and was never sent, and the repeat, with a writer, of an add that was first sent without one.
 The first must be taken, and the second must not. So a list has to remember something of every id, and not only of writers' ids.
@@ -21,7 +21,7 @@ The sizes are those of `crates/lattice/tests/lattice/writers.rs`. Only the last 
 | Every id whole | 11 | Three times the room, only to acknowledge what may be refused |
 | **Whole ids for writers, and the time and 16 bits of the rest** | 11 or 4 | See the limit |
 
-An id that a node made is [marked](bug-repeat-moved-an-edit-that-had-no-id.md), and is never a late first copy. One watermark does for those, so an edit without an id costs nothing.
+An id that a node made is [marked](bugs/repeat-moved-an-edit-that-had-no-id.md), and is never a late first copy. One watermark does for those, so an edit without an id costs nothing.
 Any other id stays for 31 days. Beyond 262,144 whole ids, the oldest are cut down to 16 bits. After that time, or beyond 1,048,576 of those, only its millisecond stays, and those melt into 64 stretches. The narrowest gaps close first.
 An id from a stretch is refused, so nothing counts twice whatever the clocks do.
 

@@ -4,7 +4,7 @@
 
 An add reached every replica, was removed and collected, and its origin was retired. One disk was then put back to before the removal, and rot took every other replica's record of progress. After `accept-loss` the item was back.
 
-[Only that record](bug-retired-edits-return-after-a-loss.md) told a retired edit from one that had never left the old disk. An add with its caller's id was [disputed](bug-returning-disk-miscounted.md), since the list keeps a mark of that id. The ids that nodes make left only a watermark.
+[Only that record](bugs/retired-edits-return-after-a-loss.md) told a retired edit from one that had never left the old disk. An add with its caller's id was [disputed](bugs/returning-disk-miscounted.md), since the list keeps a mark of that id. The ids that nodes make left only a watermark.
 
 ## Options
 
@@ -20,7 +20,7 @@ An add reached every replica, was removed and collected, and its origin was reti
 
 ## The objection
 
-Two histories leave [the same bytes on every disk](bug-retired-edits-return-after-a-loss.md), so the edit can be neither dropped nor shown. But a replica knows that its shard has accepted a loss, and when. Before it shows, offers or agrees on a list, it looks for rows of which all this holds (`lattice/src/items/returned.rs`):
+Two histories leave [the same bytes on every disk](bugs/retired-edits-return-after-a-loss.md), so the edit can be neither dropped nor shown. But a replica knows that its shard has accepted a loss, and when. Before it shows, offers or agrees on a list, it looks for rows of which all this holds (`lattice/src/items/returned.rs`):
 
 - The row is not agreed, it counts, and no copy of it is agreed.
 - Its origin has ended, the list has retired some, and the record cannot rule this one out.

@@ -5,9 +5,9 @@ The changes behind the regressions stay, since the bugs that they ended left a r
 
 | Case | Regression? | Cause |
 |---|---|---|
-| `refix-80` | Yes | [A displaced decrease expects only its first 16 takers](bug-carried-rows-grew-with-the-square.md) |
+| `refix-80` | Yes | [A displaced decrease expects only its first 16 takers](bugs/carried-rows-grew-with-the-square.md) |
 | `refix-86` | No | Retired origins use up the room that spares each origin's last edits from a sum |
 
-No fix has been tried. [Two others](bug-waiting-call-left-no-trace.md) are mended.
+No fix has been tried. [Two others](bugs/waiting-call-left-no-trace.md) are mended.
 
-So are [`refix-83`](bug-remove-after-a-repeated-claim.md), [`refix-84`](bug-waiting-call-missed-the-queued-edit.md) and [`refix-85`](bug-second-text-carried-answered-edits.md).
+So are [`refix-83`](bugs/remove-after-a-repeated-claim.md), [`refix-84`](bugs/waiting-call-missed-the-queued-edit.md) and [`refix-85`](bugs/second-text-carried-answered-edits.md).

@@ -43,7 +43,7 @@ Three runs followed those fixes. Each had five nodes without TLS, 0.002 of the p
 | 3 | **11**, all `unknown` | 100 | 0 | 375 ms |
 
 So the third run failed. Its 11 came at the first stop, two seconds into the load, when every node still ran the old build. All of the first run's doubts came at that stop too, and none at its other 19.
-[The cause](bug-graceful-stop-left-doubts.md) was in the Rust client.
+[The cause](bugs/graceful-stop-left-doubts.md) was in the Rust client.
 
 ## Fixtures
 

@@ -45,7 +45,7 @@ But the documented way to settle an Unknown is to repeat the call from its token
 the session's log of 256 had no room for, and a claim would miss them without a word. So the tokens for those stay in the session, as does the first answer of
 an edit that gets `id_expired`. Such a session gets `session_unreachable` if those edits really are out of reach.
 
-**Which cluster.** `256f2ee` shunned other clusters while any node of its own answered, and a forgotten node then [held clients back](bug-client-wandered-into-another-cluster.md) after a restore.
+**Which cluster.** `256f2ee` shunned other clusters while any node of its own answered, and a forgotten node then [held clients back](bugs/client-wandered-into-another-cluster.md) after a restore.
 A client now moves when one other id answers in most regions (over HTTP, at most addresses). A rehearsal is one of five, and so is a forgotten node.
 
 ## What no library can tell apart
@@ -53,7 +53,7 @@ A client now moves when one other id answers in most regions (over HTTP, at most
 1. Ann stores a token and an id, and removes the milk at a cut-off node. Bob adds milk. A new process opens her token, reads the list, and repeats the call under the id.
 2. Ann stores a token and an id, and sends nothing. Bob adds milk. A new process opens her token, reads the list, and decides to remove the milk, under the id.
 
-The new process and its node see the same in both. Bob's milk must stay in the first, and go in the second. The libraries went by the newer token, and [now say Unknown](bug-replay-after-a-read-took-later-adds.md).
+The new process and its node see the same in both. Bob's milk must stay in the first, and go in the second. The libraries went by the newer token, and [now say Unknown](bugs/replay-after-a-read-took-later-adds.md).
 A caller who means the first stores what `prepare` gives, which `libraries-19` does with `READ=1`.
 
 A browser may send a request twice unseen, so strictly a copy is always in doubt there. It never redraws an id, since that could count twice.

@@ -1,6 +1,6 @@
 # Six failing seeds, traced
 
-All replay on `0a842926` with `--seed N --messages`. None has a fix. The simulator [now allows the first four](bug-lost-claim-ran-again.md).
+All replay on `0a842926` with `--seed N --messages`. None has a fix. The simulator [now allows the first four](bugs/lost-claim-ran-again.md).
 Their stories are `a_claim_behind_a_lost_entry_of_its_own_list_is_kept`, `limit_an_edit_that_outlasts_its_disk_on_the_wire_…` and `a_checkout_does_not_run_again_once_its_outcome_is_given_up`.
 
 | Seeds | Complaint | What happened |

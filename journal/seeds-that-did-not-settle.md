@@ -11,7 +11,7 @@ The simulator's operator looked only at nodes with the latest map, and so never 
 
 ## 92003583 on `93e9cec9`: fixed
 
-See [a seat that passed twice](bug-seat-that-passed-twice-counted-as-empty.md).
+See [a seat that passed twice](bugs/seat-that-passed-twice-counted-as-empty.md).
 
 ## 91012942 on `0a842926`: a majority in doubt
 

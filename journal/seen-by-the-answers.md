@@ -2,7 +2,7 @@
 
 ## The problem
 
-No test saw that [a token covered too much](bug-ninth-edit-widened-a-remove.md). The lattice's oracle read the token itself, and its one bound had an allowance for the bug.
+No test saw that [a token covered too much](bugs/ninth-edit-widened-a-remove.md). The lattice's oracle read the token itself, and its one bound had an allowance for the bug.
 `trellis check` let an edit see whatever was sent before its token was given, whichever answer gave it.
 
 ## What was done

@@ -90,7 +90,7 @@ exact moves, so the other three are told as stories (`tests/races.rs`). Those de
 
 **Seeds 0 to 99,999 are clean** on `10cb848`: `cargo run --release -p trellis-sim -- --seeds 100000`, run in parts on 20 machines of 8 cores.
 Each change to the store shifts the seeds. The two such runs before it, on the same day, failed 13 and 18 seeds. Those were mended, in the store or, for seven, in what the
-simulator excuses, but bugs that rare are probably left. Of 49,200 fresh seeds, 23 failed on `861fd06`; their causes are among [the bugs since mended](README.md#bugs). These are the runs since:
+simulator excuses, but bugs that rare are probably left. Of 49,200 fresh seeds, 23 failed on `861fd06`; their causes are among [the bugs since mended](bugs/README.md). These are the runs since:
 
 | Commit | Seeds | Failed |
 |---|---|---|
@@ -100,27 +100,27 @@ simulator excuses, but bugs that rare are probably left. Of 49,200 fresh seeds, 
 | The same | 10,700 with forced features, in 20 combinations | 8 |
 | `4334fad` | 0 to 2,999 | 0 |
 | `014b47f` | 0 to 2,999, and 240 with `overload` | 0 |
-| `5b39d95` | 12,000 from 4,000,000 | 3: [a slow rejoin](bug-rejoin-waited-out-an-old-round-trip.md), since fixed; [a large list](bug-remove-in-a-hole-names-every-origin.md); and two harmed disks |
+| `5b39d95` | 12,000 from 4,000,000 | 3: [a slow rejoin](bugs/rejoin-waited-out-an-old-round-trip.md), since fixed; [a large list](bugs/remove-in-a-hole-names-every-origin.md); and two harmed disks |
 | `686590b` | 0 to 2,999, and 240 with `overload` | 0 |
-| `c538134` | 50,000 from 5,000,000 | 3: [a false `session_lost`](bug-session-lost-while-its-edit-was-in-a-claim.md) and [a gap in the simulator](bug-simulator-missed-a-turn.md), both since fixed; and [a slow rejoin](bug-flapped-link-yields-to-a-blocked-way-round.md) |
-| `823a3cc` | 50,000 from 6,000,000 | 7: [a false `session_lost`](bug-last-copy-at-a-next-tenant.md), since fixed; [a refused read](bug-sound-disk-refused-a-read.md), and three waits after two harmed disks. By their symptoms alone, 6049152 is a fourth such wait, and 6013609 a slow rejoin behind narrow links |
+| `c538134` | 50,000 from 5,000,000 | 3: [a false `session_lost`](bugs/session-lost-while-its-edit-was-in-a-claim.md) and [a gap in the simulator](bugs/simulator-missed-a-turn.md), both since fixed; and [a slow rejoin](bugs/flapped-link-yields-to-a-blocked-way-round.md) |
+| `823a3cc` | 50,000 from 6,000,000 | 7: [a false `session_lost`](bugs/last-copy-at-a-next-tenant.md), since fixed; [a refused read](bugs/sound-disk-refused-a-read.md), and three waits after two harmed disks. By their symptoms alone, 6049152 is a fourth such wait, and 6013609 a slow rejoin behind narrow links |
 | `e84ba31` | 10,000 from 8,000,000 | 2, which fail on `823a3cc` too: 8009402 waits after two harmed disks. In 8001341 all three replicas wait for `accept-loss` after holes in their logs, which is a known issue by its symptom alone |
 
-Seven led to these fixes: [of a lost claim](bug-accepted-loss-gave-up-logged-claims.md), [of an early `id_expired`](bug-restart-passed-for-a-founding.md),
-and [of four stalls](bug-same-shards-lost-every-round.md). Six came from demands that were wrong: three [on `session_lost`](bug-session-lost-while-its-edit-waits.md),
+Seven led to these fixes: [of a lost claim](bugs/accepted-loss-gave-up-logged-claims.md), [of an early `id_expired`](bugs/restart-passed-for-a-founding.md),
+and [of four stalls](bugs/same-shards-lost-every-round.md). Six came from demands that were wrong: three [on `session_lost`](bugs/session-lost-while-its-edit-waits.md),
 and three on the time to rejoin, which had not allowed for links that were still draining. These are left, so a change to the store may still draw a seed that fails:
 
 | What fails | How often | Known so far |
 |---|---|---|
-| `behind`, but no token was sent | 1 of those 19,000 | [A known issue](bug-old-disk-shows-what-a-set-replaced.md), with a story |
-| A healthy cluster did not settle, beside an heir | `e58ce6f`, seed 31034 `--with operator,moves` | [A known issue](bug-sound-newcomers-counted-as-harmed.md), with a story |
-| A healthy cluster did not settle, after rot took an unacknowledged edit | `e58ce6f`, seed 31308 `--with operator,moves` | [A known issue](bug-false-alarm-of-lost-edits.md), with a story |
-| An accepted loss did not end | `e451f3f`, seed 12676 `--with log-holes` | [Fixed](bug-repair-took-a-lost-edit-for-retired.md), with a unit test |
+| `behind`, but no token was sent | 1 of those 19,000 | [A known issue](bugs/old-disk-shows-what-a-set-replaced.md), with a story |
+| A healthy cluster did not settle, beside an heir | `e58ce6f`, seed 31034 `--with operator,moves` | [A known issue](bugs/sound-newcomers-counted-as-harmed.md), with a story |
+| A healthy cluster did not settle, after rot took an unacknowledged edit | `e58ce6f`, seed 31308 `--with operator,moves` | [A known issue](bugs/false-alarm-of-lost-edits.md), with a story |
+| An accepted loss did not end | `e451f3f`, seed 12676 `--with log-holes` | [Fixed](bugs/repair-took-a-lost-edit-for-retired.md), with a unit test |
 | A node did not rejoin three that count | `45ef75c`, seed 2600020 `--with overload,total-loss,log-holes` | Answers of 5 KB were still passing through a queue of 1,500 bytes when its 5 s ran out. It has no story |
 | A healthy cluster did not settle | `bd9cc22`, seed 500177 `--with total-loss,holes` | An empty disk refilled steadily, but with tiny limits 42 lists took it the whole 30 s. It has no story, and 250 such seeds with `cold-lists` were clean on `45ef75c` |
 
-`HISTORIES=500000 cargo test --release -p trellis-lattice` found [one bug](bug-decrease-died-with-a-second-copy-of-a-set.md), after which 100,000 histories passed.
+`HISTORIES=500000 cargo test --release -p trellis-lattice` found [one bug](bugs/decrease-died-with-a-second-copy-of-a-set.md), after which 100,000 histories passed.
 Those with old disks then found a history that the specification wrongly forbade. With that mended, 500,000 of them passed.
 With the rules of `2ecac39`, so did 50,000 of each other kind, 2,000 with archived rows, and 8,000 cases of each property test of lists (`PROPTEST_CASES`).
 With the compact tables of `86f9886`, the oracle passed 8,000 cases again. Some 380 random histories of 1,200 to 90,000 edits, with extreme amounts and numbers, gave the same bytes as the commit before it.
-`long_promises.rs` does not pass 1,000 histories. In one [a repeat raises the quantity](bug-repeated-add-forgives-a-decrease.md), and in one a late decrease takes too little, as in seven on `57ba3db`.
+`long_promises.rs` does not pass 1,000 histories. In one [a repeat raises the quantity](bugs/repeated-add-forgives-a-decrease.md), and in one a late decrease takes too little, as in seven on `57ba3db`.

@@ -75,7 +75,7 @@ keeps an index of entries that we never look up: our log is only ever read at st
 **The choice.** One frame for each sync, under one checksum, and never more than one frame unsynced. Then any
 intact frame after an unreadable one proves damage. A head file notes how far the log got when it falls quiet,
 so the last frame is covered too. That left out damage to the last frames before a loss of power, which
-[now costs a second sync](bug-last-write-damaged.md).
+[now costs a second sync](bugs/last-write-damaged.md).
 
 A sync costs about the same whatever it carries, so the writer starts one every 1.5 ms at most. At 10 MB/s
 from four hosts that was about 620 syncs a second at 180–260 µs of CPU each, a median wait of 1.2–2.7 ms, and a

@@ -5,8 +5,8 @@ and must not change what the item will show when more edits come.
 
 ## Checkout and erase
 
-The replay gave each waiting decrease a remainder, and [lent sight](bug-displaced-decrease-took-nothing.md) to those that others had displaced.
-A part of a decrease [could still be lost](bug-partly-displaced-decrease-was-spent.md), in 72 of 10,000 histories.
+The replay gave each waiting decrease a remainder, and [lent sight](bugs/displaced-decrease-took-nothing.md) to those that others had displaced.
+A part of a decrease [could still be lost](bugs/partly-displaced-decrease-was-spent.md), in 72 of 10,000 histories.
 
 A late add can only help the *exhausted group*: the decreases that fall short, the adds that they saw, the decreases that took those, and so on.
 That group is unique, and shows nothing. If one of its decreases waits, the checkout leaves its rows as they are, with one note. All other rows are spent.
@@ -49,7 +49,7 @@ Nothing in the replay's sum guards against the same, and format 5 cannot change.
 
 | Option | Result |
 |---|---|
-| The replay's: spare each origin's last edits, in a room that they share | [Refused a token that lacked ten adds](bug-token-too-old-after-one-edit.md), after 16 restarts |
+| The replay's: spare each origin's last edits, in a room that they share | [Refused a token that lacked ten adds](bugs/token-too-old-after-one-edit.md), after 16 restarts |
 | Spare each origin's last 256, and seal whatever a sealed decrease saw | 34 KB where five regions change one item, and 30 are allowed. It also seals an add behind a cut that only one session had seen |
 | **Seal an edit that 256 others follow** | Both tests of size pass |
 

@@ -44,7 +44,7 @@ That shows the flaw to be real, and shows no other cause. The calls of the eleve
 | follows its session's *repeated* claim | what that claim saw: wrong | the same | only what the session had seen otherwise |
 
 The last row is a second flaw, found by reading. The answer to a repeated ordered operation adds nothing to what a session's edits have seen, so that
-[a replay cannot widen a remove](bug-replay-widened-a-remove.md). None of the 29 needed it.
+[a replay cannot widen a remove](bugs/replay-widened-a-remove.md). None of the 29 needed it.
 
 ## Explaining the next one
 

@@ -55,4 +55,4 @@ unheard, which a healthy cluster must not do. Nor was a slower pace of moves tri
 - **Final reads are final once.** Two runs' histories, put together as they were, gave 10,367 violations. With the first
   run's final reads taken as ordinary ones there were none, and none in the first run alone.
 - **Loading gave up** in a region whose node was so busy with its peers' edits that it shed nearly all of its own for 45 s.
-  The loader now goes on. Such a node [has since been made to keep room for its clients](bug-peers-before-clients.md).
+  The loader now goes on. Such a node [has since been made to keep room for its clients](bugs/peers-before-clients.md).

@@ -64,7 +64,7 @@ the call to the next node, whose answer is the second opinion, and an id that wa
 
 ## A first copy that comes last
 
-Since this was written, the addition [does return when the copies meet](bug-late-first-copy.md). The libraries still read first, so that it is never missing.
+Since this was written, the addition [does return when the copies meet](bugs/late-first-copy.md). The libraries still read first, so that it is never missing.
 
 A `remove` or `set` is held up on its way. Its repeat is answered across a cut, the call returns, and somebody adds. Then the first
 copy arrives, and takes that addition. About 3 in 100 runs of `faults.py` met this.

@@ -1,8 +1,8 @@
 # Trying every way
 
-Three stories stopped claims although a working route existed: [the way round was blocked too](bug-leader-behind-blocked-lanes.md),
-[a link that had flapped yielded to a blocked way](bug-flapped-link-yields-to-a-blocked-way-round.md), and
-[the only relay was a stranger](bug-node-of-other-shards-relays-nothing.md). The mesh tried one detour, and only through neighbours.
+Three stories stopped claims although a working route existed: [the way round was blocked too](bugs/leader-behind-blocked-lanes.md),
+[a link that had flapped yielded to a blocked way](bugs/flapped-link-yields-to-a-blocked-way-round.md), and
+[the only relay was a stranger](bugs/node-of-other-shards-relays-nothing.md). The mesh tried one detour, and only through neighbours.
 
 ## When heartbeats pass and frames do not
 

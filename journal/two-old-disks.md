@@ -2,7 +2,7 @@
 
 *5 January 2027*
 
-Signs were not enough, and the first of the options below has [since replaced them](bug-two-old-disks-forked-lists.md).
+Signs were not enough, and the first of the options below has [since replaced them](bugs/two-old-disks-forked-lists.md).
 
 **The problem.** A restarted replica learns what it may have forgotten from three peers. That allows for one forgetful disk. Somebody who
 followed the operating docs and made every slip they could think of put two old folders back at once, behind a cut, beside two replicas that had

@@ -11,7 +11,7 @@ An edit is seen by its name, and the caller had reused one. The checker already 
 
 ## 8635635: a replaced set was bought
 
-A set had two copies. A later one had seen it among too many others to name it, and was resent at the side of the other copy. That is [the full token](bug-full-token-let-a-removed-add-be-bought.md).
+A set had two copies. A later one had seen it among too many others to name it, and was resent at the side of the other copy. That is [the full token](bugs/full-token-let-a-removed-add-be-bought.md).
 `a_resent_set_puts_an_item_in_doubt` has the history.
 
 ## 8610738: a removed field showed
@@ -26,7 +26,7 @@ In the second, a session's own batch was sealed away from it (`a_sessions_own_ba
 
 ## 8620736: replicas did not converge
 
-[Fixed since](bug-old-row-brought-back-a-retired-edit.md). All five show the same list, but three have a dot in their version vectors that the other two have retired.
+[Fixed since](bugs/old-row-brought-back-a-retired-edit.md). All five show the same list, but three have a dot in their version vectors that the other two have retired.
 
 After rot at every replica, one held an old row and a logged edit that had since been retired. It was repaired from a peer that had lost its base, and so no longer knew which dots its own copy had retired.
 The repaired replica took the old edit for an unagreed one, and merged it again. Replicas that had forgotten followed, and those that remembered did not. The list was empty everywhere, but such an edit could show again.

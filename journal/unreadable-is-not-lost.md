@@ -2,7 +2,7 @@
 
 ## The problem
 
-Read errors in a few pages, with the pages beside them readable, [counted as bad sectors](bug-passing-read-errors.md#what-is-open). Beyond parity they were written down as a hole.
+Read errors in a few pages, with the pages beside them readable, [counted as bad sectors](bugs/passing-read-errors.md#what-is-open). Beyond parity they were written down as a hole.
 When the errors passed, a lone node had lost lists for good (`disks-08-passing-read-errors:stretch`), or waited for `accept-loss` (`disks-18`).
 
 ## Options

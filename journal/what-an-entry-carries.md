@@ -70,7 +70,7 @@ A catch-up had an object listed by one incarnation of its source, and took the n
 and without three edits. The shard's `have` then counted edits that no copy had. Now only the lister's answer can stand for its listing.
 
 That alone would have been a stall. It was a wrong answer because an object that had retired anything took every dot that `have` counted, and it did not name, for retired.
-This was the third such bug, after [a found edit](bug-found-edit-passed-for-retired.md) and [a repair](bug-repair-took-a-lost-edit-for-retired.md). So a retirement now records its origins (`lattice/src/items/departed.rs`).
+This was the third such bug, after [a found edit](bugs/found-edit-passed-for-retired.md) and [a repair](bugs/repair-took-a-lost-edit-for-retired.md). So a retirement now records its origins (`lattice/src/items/departed.rs`).
 
 | Record | Verdict |
 |---|---|
@@ -79,7 +79,7 @@ This was the third such bug, after [a found edit](bug-found-edit-passed-for-reti
 | A Bloom filter alone | It cannot tell a retired origin's later edits from its earlier ones, nor ever say yes |
 | **The last dots of the latest 8, and 512 bits for the earlier ones** | Chosen. About 45 bytes after a first retirement, and at most about 150 |
 
-[An earlier entry](bug-retired-edits-return-after-a-loss.md) rejected a filter because it would fill up and then drop new edits. That holds only if a hit counts as yes.
+[An earlier entry](bugs/retired-edits-return-after-a-loss.md) rejected a filter because it would fill up and then drop new edits. That holds only if a hit counts as yes.
 Here a hit means "ask the shard, as before", so a full filter is no worse than none.
 
 | Origins that the list has retired | Origins of a miscounted edit that still pass for retired |

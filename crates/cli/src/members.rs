@@ -31,7 +31,7 @@ pub enum NodeCommand {
         change: Change,
         // Ends the wait for that node: `sync: all` and whole backups work again. There is nothing to measure. Off,
         // since it gives up the edits that only that disk has. Say it only when the disk is gone for good. See
-        // journal/succession.md and journal/bug-dead-machines-could-not-be-given-up.md.
+        // journal/succession.md and journal/bugs/dead-machines-could-not-be-given-up.md.
         /// Its disk is gone for good, so tell sessions whose edits were only there to drop their tokens
         #[arg(long)]
         destroyed: bool,

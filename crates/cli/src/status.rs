@@ -27,7 +27,7 @@ pub struct StatusArgs {
     json: bool,
     // Finds replicas that differ; its cost was not measured. Off, since it reads every shard at every replica. Use it
     // after an upgrade, or when you suspect a difference. No journal entry covers the flag;
-    // journal/bug-upgrade-changes-an-outcome.md has a fault that it showed.
+    // journal/bugs/upgrade-changes-an-outcome.md has a fault that it showed.
     /// Also compare the replicas of every list, name those that differ, and fail if any do
     #[arg(long)]
     verify: bool,

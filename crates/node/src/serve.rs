@@ -33,7 +33,7 @@ use crate::{Config, ServeArgs, door_threads, grpc, http, logging, machine, obser
 const IS_A_COPY: &str = "TRELLIS_IS_A_COPY";
 // Makes a start wait for a map that has the loss. Without that, old folders started again up to eleven times. Unset
 // otherwise, since such a start can take two seconds longer (not measured). Never set it by hand. See
-// journal/bug-old-folders-kept-starting-again.md.
+// journal/bugs/old-folders-kept-starting-again.md.
 /// Set for a process that has started itself again, on hearing of a loss that was accepted in its absence.
 const HAS_MISSED_A_LOSS: &str = "TRELLIS_HAS_MISSED_A_LOSS";
 

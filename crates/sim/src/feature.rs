@@ -90,7 +90,7 @@ impl Feature {
             // The word would end a repair that is stuck, and so hide it.
             // It checks that an early word gives up nothing that has a copy; what it finds was not counted. Use
             // `--with early-acceptance` after a change to repairs or to `accept-loss`. See
-            // journal/bug-accepted-loss-gave-up-logged-claims.md, "Test".
+            // journal/bugs/accepted-loss-gave-up-logged-claims.md, "Test".
             Self::EarlyAcceptance => 0.0,
             Self::Datagrams => 0.3,
             // An erase leaves the other operations less to be checked by.

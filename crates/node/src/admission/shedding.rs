@@ -298,7 +298,7 @@ mod tests {
         assert!(matches!(shed_claims_and_served_others(2), (1.., 10_000..)));
     }
 
-    /// Its clients alone take all of the worker's time, and a catch-up adds a 24th. See journal/bug-merge-got-claims-shed.md.
+    /// Its clients alone take all of the worker's time, and a catch-up adds a 24th. See journal/bugs/merge-got-claims-shed.md.
     #[test]
     #[should_panic(expected = "an edit is shed")]
     fn known_issue_a_busy_worker_sheds_no_edit_for_a_merge() {
@@ -332,7 +332,7 @@ mod tests {
     }
 
     /// Ten hot lists ask for 1,500 claims a second and the others for 100. A starved leader decides 1,000, in order.
-    /// This worker takes each in at once, so its queue is never late. See journal/bug-hot-lists-on-starved-nodes.md.
+    /// This worker takes each in at once, so its queue is never late. See journal/bugs/hot-lists-on-starved-nodes.md.
     #[test]
     fn hot_lists_are_shed_before_their_claims_make_those_of_others_time_out() {
         const HOT_LISTS: u64 = 10;

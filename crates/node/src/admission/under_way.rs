@@ -2,7 +2,7 @@
 //!
 //! Most of a claim's work comes after it was taken, and at other nodes. Busy lists can queue so much of it there that every
 //! list's claims time out, while no worker's own queue is late. So once quiet flows keep getting slow answers, a busy flow
-//! whose answers are slow too gets a window, like TCP's. See `journal/bug-hot-lists-on-starved-nodes.md`.
+//! whose answers are slow too gets a window, like TCP's. See `journal/bugs/hot-lists-on-starved-nodes.md`.
 
 use std::collections::hash_map::Entry;
 use std::ops::Range;

@@ -74,7 +74,7 @@ macro_rules! read_edit {
         let (writer, number) = numbered(writer, number)?;
         // `only_seen` saves the round trip of a `stale_token`. Off, since with an old token the edit then takes less
         // than its sender expects. Send it with a repeat, and with an edit that waited offline. See
-        // journal/bug-late-first-copy.md.
+        // journal/bugs/late-first-copy.md.
         let only_seen = only_seen.unwrap_or(false);
         // `await_after` gets an edit past an earlier one that no node takes. Off, since `behind` is what tells a client to
         // send that one, and the list keeps the name for a month. Send it after such a refusal. See journal/await-after.md.

@@ -31,7 +31,7 @@ pub enum MemberCommand {
         name: String,
         // Ends the wait for that node: `sync: all` and whole backups work again. There is nothing to measure. Off,
         // since it gives up the edits that only that disk has. Say it only when the disk is gone for good. See
-        // journal/succession.md and journal/bug-dead-machines-could-not-be-given-up.md.
+        // journal/succession.md and journal/bugs/dead-machines-could-not-be-given-up.md.
         /// Its disk is gone for good.
         #[serde(default)]
         destroyed: bool,

@@ -3,7 +3,7 @@
 //! A starved machine or a slow disk delays every lane for as long as the load lasts, and a catch-up that yielded to that
 //! would never end. So a [window](super::window) that stays narrow is all but closed for a moment. What delay is left then
 //! is not its doing. Nor is a longer one that lasts while the window is as narrow again, since the first may have been measured
-//! in a lull. See `journal/bug-catch-up-yielded-for-ever.md`.
+//! in a lull. See `journal/bugs/catch-up-yielded-for-ever.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

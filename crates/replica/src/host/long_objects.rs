@@ -397,7 +397,7 @@ mod tests {
     }
 }
 
-/// Each side of a cut stops at its own ceiling, and the merge cannot refuse. See `journal/bug-busy-lists-fill-memory.md`.
+/// Each side of a cut stops at its own ceiling, and the merge cannot refuse. See `journal/bugs/busy-lists-fill-memory.md`.
 #[test]
 #[should_panic(expected = "grows with the absence")]
 fn known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory() {

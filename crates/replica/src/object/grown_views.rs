@@ -49,7 +49,7 @@ fn a_list_that_grew_is_copied_a_few_times_and_keeps_no_other_from_being_shown() 
     assert_eq!(copies(&grown, 100, PERIOD), 4);
 }
 
-/// Each that gets no copy is answered with `unknown`. See `journal/bug-claims-copy-a-growing-list.md`.
+/// Each that gets no copy is answered with `unknown`. See `journal/bugs/claims-copy-a-growing-list.md`.
 #[test]
 #[should_panic(expected = "get no list")]
 fn known_issue_claims_on_a_list_that_doubles_are_left_in_doubt() {

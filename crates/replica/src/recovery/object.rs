@@ -863,7 +863,7 @@ fn a_lost_row_keeps_every_entry_that_the_log_had_for_it() {
     assert_eq!([1, 2, 3, 4, 5, 6, 7, 8].map(&mut kept_after), [1, 2, 3, 4, 5, 6, 7, 0]);
 }
 
-/// See journal/bug-surviving-list-reached-no-empty-disk.md.
+/// See journal/bugs/surviving-list-reached-no-empty-disk.md.
 #[test]
 fn a_list_that_outlives_every_base_is_touched_though_new_damage_has_ended_the_acceptance() {
     let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));

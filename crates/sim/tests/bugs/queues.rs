@@ -100,7 +100,7 @@ fn a_restarted_replica_goes_round_the_ways_that_carry_no_answers() {
     );
 }
 
-/// See journal/bug-leader-that-loses-most-frames-stays.md.
+/// See journal/bugs/leader-that-loses-most-frames-stays.md.
 fn claims_beside_a_leader_that_loses_frames(percent: u32) {
     let claims =
         "ann@east claim yak session -> absent \n bob@south claim yak session -> absent \n".repeat(20);
@@ -139,7 +139,7 @@ fn a_starved_node_does_not_deny_its_majority() {
     }
 }
 
-/// West hears the same as in a cut. See journal/bug-late-heartbeats-passed-for-no-majority.md.
+/// West hears the same as in a cut. See journal/bugs/late-heartbeats-passed-for-no-majority.md.
 #[test]
 #[should_panic(expected = "no_majority")]
 fn known_issue_starved_peers_do_not_pass_for_a_lost_majority() {

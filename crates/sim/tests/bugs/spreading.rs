@@ -224,7 +224,7 @@ fn an_edit_spreads_by_way_of_a_third_replica() {
     an_edit_whose_only_way_is_through_central("");
 }
 
-/// See journal/bug-node-of-other-shards-relays-nothing.md.
+/// See journal/bugs/node-of-other-shards-relays-nothing.md.
 #[test]
 fn an_edit_spreads_by_way_of_a_node_that_has_only_other_shards() {
     an_edit_whose_only_way_is_through_central("crash central-2");

@@ -2,7 +2,7 @@
 
 use trellis_sim::tell;
 
-/// From seed 140004104. See journal/bug-snapshot-waited-for-a-lossy-source.md.
+/// From seed 140004104. See journal/bugs/snapshot-waited-for-a-lossy-source.md.
 #[test]
 fn a_snapshot_is_not_awaited_from_a_peer_that_loses_its_frames() {
     let claims = "ann@west claim yak session -> absent \n".repeat(40);
@@ -26,7 +26,7 @@ fn a_snapshot_is_not_awaited_from_a_peer_that_loses_its_frames() {
     ));
 }
 
-/// From seed 140006058. See journal/bug-dropped-pages-widened-the-window.md.
+/// From seed 140006058. See journal/bugs/dropped-pages-widened-the-window.md.
 #[test]
 fn a_long_list_crosses_though_its_sender_has_room_for_few_pages() {
     let adds: String =

@@ -4,7 +4,7 @@
 //! comes at once. A capped link never makes up for lost time, and nor does a longer route.
 //!
 //! So a silence begins a *trial*, during which the link is not judged. It was a pause if the acknowledgements catch up. It was
-//! none if they come no faster than the packets had left. See `journal/bug-pause-passed-for-a-full-link.md`.
+//! none if they come no faster than the packets had left. See `journal/bugs/pause-passed-for-a-full-link.md`.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

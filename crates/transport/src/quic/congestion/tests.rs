@@ -415,7 +415,7 @@ fn nodes_that_pause_still_yield_to_a_cap_and_use_the_link_again_once_it_lifts() 
     assert_none(&wrong);
 }
 
-/// Only a cut of the window tells it from a queue. See journal/bug-longer-route-closed-the-window.md.
+/// Only a cut of the window tells it from a queue. See journal/bugs/longer-route-closed-the-window.md.
 #[test]
 #[should_panic(expected = "edits are held back")]
 fn known_issue_a_much_longer_route_holds_no_edit_back() {
