@@ -533,6 +533,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [After an upgrade, an edit that never counted disputed its item](upgrade-disputed-a-new-id.md)
 - [`vouch` exited with 0 though no node had answered](vouch-succeeded-unheard.md)
 - [A leader that loses most of its frames is not replaced](leader-that-loses-most-frames-stays.md)
+- [A replica never found a leader whose frames it had never had](unheard-leader-was-never-doubted.md)
 - [Several tabs, or six watches of one list, blocked a browser's calls](tabs-used-up-the-connections.md)
 - [An outcome that could not be decoded stopped the node](unreadable-outcome-stopped-the-node.md)
 - [A doubt behind a gap never ended](doubt-behind-a-gap-never-ended.md)

@@ -40,6 +40,8 @@ const AILING_GRACE: Duration = Duration::from_millis(250);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
 /// A leader that leaves an entry uncommitted for this long may be replaced, though this replica hears it well.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica that has known no leader for this long, in one term, probes its lanes to all the others.
+const DOUBT_PEERS_AFTER: Duration = Duration::from_secs(2);
 /// The first seat must have been fit for this long before it gets its shard back.
 const STEADY: Duration = Duration::from_secs(3);
 /// A handover delays the claims of a quarter of a second. Spread over this time, that is under two in a thousand.
@@ -239,6 +241,14 @@ impl Replica {
         }
     }
 
+    /// The others may have a leader whose frames have never arrived here. They refuse pre-votes, but do not name it.
+    fn doubt_peers_if_long_leaderless(&self, cx: &mut Context) {
+        let is_long = |(_, since)| cx.since(since) > self.leader_timeout(cx, DOUBT_PEERS_AFTER);
+        if self.group.leader().is_none() && self.election.leaderless.is_some_and(is_long) {
+            self.peers_in_reach(cx).iter().for_each(|seat| cx.outbox.queues.doubt(self.tenancy.node(seat)));
+        }
+    }
+
     /// The seats through which no claim could be decided in time, though they are in reach. None, unless a majority
     /// is better off: the fault may lie with this node's own links, or with everybody's.
     fn blocked(&self, cx: &Context) -> Seats {
@@ -356,6 +366,7 @@ impl Replica {
             (self.election.leaderless, self.election.next_try) = (Some((term, now)), now + wait + jitter);
             self.election.count_early_grants(term + 1, self.group.log().end(), now);
         }
+        self.doubt_peers_if_long_leaderless(cx);
         // The wait may have been reckoned while links crawled.
         self.election.next_try = self.election.next_try.min(now + self.longest_wait(cx));
         if now >= self.election.next_try && self.may_lead() && cx.can_write() {

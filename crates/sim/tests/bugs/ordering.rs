@@ -85,6 +85,23 @@ fn a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader() {
     );
 }
 
+/// See journal/bugs/unheard-leader-was-never-doubted.md.
+#[test]
+fn a_replica_finds_a_leader_that_was_elected_while_only_heartbeats_passed_between_them() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 1000
+        drop order south from east
+        drop order east from south
+        cut west
+        election                     # south wins
+        wait 8000
+        bob@east claim milk session  -> won 1
+    ",
+    );
+}
+
 #[test]
 fn a_replica_orders_though_only_heartbeats_pass_by_its_way_round_too() {
     tell(
