@@ -151,7 +151,7 @@ fn the_peak_is_answered_rightly_while_a_node_and_a_region_fail() {
 
 #[test]
 fn the_peak_is_answered_rightly_while_two_nodes_keep_pausing() {
-    run("pausing-nodes", 20, &[]);
+    run("pausing-nodes", 20, &["lists.count = 40_000_000", "lists.households = 320_000_000"]);
 }
 
 #[test]
