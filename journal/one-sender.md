@@ -30,6 +30,7 @@ If a packet costs 5 µs at its two ends, a write 10 and a commit 300, the peak's
 3. **Packets and datagrams share allocations** of 6 and 8 KiB.
 4. **The tunnel takes one packet at a time from the library,** which limits each packet of a batch to the length of the first.
 5. **Frames are compressed only on a lossy link that is full, or one that needs three copies.** Compression had taken 0.6 to 1.3 µs a call.
+   **This was taken back.** On a quiet machine at scale 0.2, bytes between regions rose from 41.6 to 55.7 MB/s, and no gain in CPU showed: 34.4 to 36.0 µs, against 35.3 in the one undisturbed run before it.
 6. **A door thread that was roused dozes again,** where it used to wait for its sockets and so woke once more.
 
 ## What was measured

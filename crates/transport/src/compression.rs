@@ -1,4 +1,4 @@
-//! Shortens frames on a lossy link that is full, or that needs three copies of each datagram. It saves a quarter, for about 5 µs a kilobyte.
+//! Shortens frames on a lossy link, which pays for the copies of datagrams. It saves a quarter, for about 5 µs a kilobyte.
 //!
 //! Each frame stands alone, since datagrams keep no order.
 

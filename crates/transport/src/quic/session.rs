@@ -137,11 +137,7 @@ impl Session {
     }
 
     pub fn wants_compression(&self, now: Instant) -> bool {
-        let copies = self.losses.copies(now);
-        let is_short_of_room = self.congestion.is_full() || self.packing.is_recent(now);
-        self.congestion.is_long()
-            && (copies > 2 || copies > 1 && is_short_of_room)
-            && !self.packing.is_on(now)
+        self.congestion.is_long() && self.losses.copies(now) > 1 && !self.packing.is_on(now)
     }
 
     /// The frame leaves with a later `flush`.
