@@ -127,7 +127,7 @@ The nodes were the same binary throughout, so the times are scaled to 39.7 µs i
 - Skipping lists whose bytes are unchanged was not built. Checking is mostly the first touch of a ledger's items.
 
 So the generator takes 31% less. From the quiet machine's 14 µs that would be about 9.7 with the same messages. A thread now gets 62,500 calls a second in place of 37,500, and larger messages saved 2.5 µs before, so expect 7 to 8.
-**That is an estimate, and the aim of 6 is probably still missed.** What is left is flat: sockets, TLS and HTTP/2 are about 40%, and the rest is mostly cache misses. Next to try are a smaller `Pending` and `Finished`, which are moved whole, and cores that the nodes do not share.
+**That guess was too low: the quiet machine gave 9.2 to 9.5 at scale 0.2, so the aim of 6 is missed.** What is left is flat: sockets, TLS and HTTP/2 are about 40%, and the rest is mostly cache misses. Next to try are a smaller `Pending` and `Finished`, which are moved whole, and cores that the nodes do not share.
 
 ## What planted wrong answers showed
 
