@@ -6,6 +6,8 @@ pub mod answers;
 pub mod call;
 #[path = "../../crates/node/src/errors.rs"]
 pub mod errors;
+#[path = "../../crates/node/src/in_place.rs"]
+pub mod in_place;
 #[path = "../../crates/node/src/http/paths.rs"]
 pub mod paths;
 #[path = "../../crates/node/src/render/mod.rs"]

@@ -13,6 +13,7 @@ use trellis_replica::{Action, EditBytes, RequestId, SyncLevel, receipts};
 use uuid::{Uuid, Variant, Version};
 
 use crate::errors::{invalid, session_lost};
+use crate::in_place::{Borrowed, Kind};
 use crate::token::{BadToken, Seal};
 
 const MAX_AFTER: usize = 1000;
@@ -37,6 +38,27 @@ pub struct Call {
     pub tried: SmallVec<[NodeId; 4]>,
 }
 
+/// A request that has passed every check but that of its token.
+pub struct Unopened<'a> {
+    pub key: Key,
+    pub action: Action,
+    pub parts: u8,
+    pub token: &'a str,
+}
+
+impl<'a> Unopened<'a> {
+    fn new(key: Key, token: &'a str, action: Action) -> Self {
+        Self { key, action, parts: 1, token }
+    }
+
+    /// Whether a worker may open its token. A long one would hold up the worker's other lists, and what any other kind
+    /// of call costs depends on its token.
+    pub fn may_be_opened_later(&self) -> bool {
+        const MAX_TOKEN_BYTES: usize = 1 << 10;
+        matches!(self.action, Action::Read | Action::Edit(_)) && self.token.len() <= MAX_TOKEN_BYTES
+    }
+}
+
 /// How far a call has come whose session is lost.
 ///
 /// It must not run, since it would not see the session's edits. But it may have run before, and a winner that is told
@@ -49,13 +71,13 @@ pub enum Lost {
 }
 
 /// What a request says of an edit, beside what the edit does.
-struct Envelope<'a> {
+struct Envelope<'a, Id> {
     id: &'a str,
     token: &'a str,
     writer: &'a str,
     number: u64,
     only_seen: bool,
-    after: &'a [String],
+    after: &'a [Id],
     await_after: bool,
     answered: &'a str,
 }
@@ -83,6 +105,15 @@ impl Call {
         Self { key, session, lost: None, action, parts: 1, awaits_change: false, tried: SmallVec::new() }
     }
 
+    /// Takes its session from the text of its token.
+    pub fn open(&mut self, token: &str, seal: &Seal, format: trellis_format::Format) -> Result<(), Error> {
+        match seal.open(&self.key, token, format) {
+            Err(BadToken::OtherHistory) if self.may_have_outcome() => self.lost = Some(Lost::LookingUp),
+            opened => self.session = opened.map_err(|bad| bad_token("token", bad))?,
+        }
+        Ok(())
+    }
+
     /// What the core is to be asked next.
     pub fn next_action(&self) -> Action {
         match self.action {
@@ -96,7 +127,7 @@ impl Call {
     }
 
     pub fn may_take_effect(&self) -> bool {
-        matches!(self.action, Action::Edit { .. } | Action::Order { .. })
+        may_take_effect(&self.action)
     }
 
     pub fn shows_object(&self) -> bool {
@@ -134,6 +165,10 @@ impl Call {
     }
 }
 
+pub fn may_take_effect(action: &Action) -> bool {
+    matches!(action, Action::Edit { .. } | Action::Order { .. })
+}
+
 pub struct Rules<'a> {
     pub seal: &'a Seal,
     pub now_unix_millis: u64,
@@ -142,6 +177,29 @@ pub struct Rules<'a> {
 
 impl Rules<'_> {
     pub fn check(&self, request: &request::Call) -> Result<Call, Error> {
+        self.open(self.check_but_token(request)?)
+    }
+
+    pub fn open(&self, Unopened { key, action, parts, token }: Unopened) -> Result<Call, Error> {
+        let mut call = Call { parts, ..Call::new(key, Token::default(), action) };
+        call.open(token, self.seal, self.format)?;
+        Ok(call)
+    }
+
+    /// As [`Self::check_but_token`].
+    #[inline]
+    pub fn check_borrowed<'a>(&self, it: &'a Borrowed) -> Result<Unopened<'a>, Error> {
+        let edit = match it.kind {
+            Kind::Read => return on_list(it.list, it.token, reading(it.ordered)),
+            Kind::Add => add(it.item, it.amount),
+            Kind::Change => change(it.item, it.amount.unwrap_or(0)),
+            Kind::Set => set(it.item, it.amount.unwrap_or(0)),
+            Kind::Remove => remove(it.item),
+        };
+        self.list_edit(it.list, envelope!(it), &[edit?])
+    }
+
+    pub fn check_but_token<'a>(&self, request: &'a request::Call) -> Result<Unopened<'a>, Error> {
         use request::Call::*;
         let (list, token, action) = match request {
             Add(it) => return self.list_edit(&it.list, envelope!(it), &[add(&it.item, it.quantity)?]),
@@ -180,7 +238,7 @@ impl Rules<'_> {
             Read(read) => (&read.list, &read.token, reading(read.ordered)),
             // A join is checked as a read, and then answered without a replica.
             Join(join) => (&join.list, &join.token, Action::Read),
-            CounterJoin(join) => return self.on_counter(&join.counter, &join.token, Action::Read),
+            CounterJoin(join) => return on_counter(&join.counter, &join.token, Action::Read),
             Outcome(outcome) => {
                 (&outcome.list, &outcome.token, Action::Outcome { id: parse_id("the id", &outcome.id)? })
             }
@@ -188,46 +246,43 @@ impl Rules<'_> {
             CounterAdd(add) => {
                 let edit = counter::Edit::Add(amount("amount", add.amount.unwrap_or(1), -MAX_AMOUNT)?);
                 let key = Key::new(counter::KIND, name("counter", &add.counter)?);
-                return self.edit(key, envelope!(add, false, &[], false), edit.encode());
+                return self.edit(key, envelope!(add, false, &[] as &[&str], false), edit.encode());
             }
             CounterTake(take) => {
                 let operation = counter::Operation::Take(amount("amount", take.amount, 1)?.unsigned_abs());
                 let action = self.order(&take.id, operation.encode(), take.sync, true)?;
-                return self.on_counter(&take.counter, &take.token, action);
+                return on_counter(&take.counter, &take.token, action);
             }
             CounterReset(reset) => {
                 let action = self.order(&reset.id, counter::Operation::Reset.encode(), reset.sync, true)?;
-                return self.on_counter(&reset.counter, &reset.token, action);
+                return on_counter(&reset.counter, &reset.token, action);
             }
-            CounterRead(read) => return self.on_counter(&read.counter, &read.token, reading(read.ordered)),
+            CounterRead(read) => return on_counter(&read.counter, &read.token, reading(read.ordered)),
             CounterOutcome(outcome) => {
                 let action = Action::Outcome { id: parse_id("the id", &outcome.id)? };
-                return self.on_counter(&outcome.counter, &outcome.token, action);
+                return on_counter(&outcome.counter, &outcome.token, action);
             }
         };
-        self.call(Key::new(list::KIND, name("list", list)?), token, action)
+        on_list(list, token, action)
     }
 
-    fn on_counter(&self, counter: &str, token: &str, action: Action) -> Result<Call, Error> {
-        self.call(Key::new(counter::KIND, name("counter", counter)?), token, action)
-    }
-
-    fn call(&self, key: Key, token: &str, action: Action) -> Result<Call, Error> {
-        let mut call = Call::new(key, Token::default(), action);
-        match self.seal.open(&call.key, token, self.format) {
-            Err(BadToken::OtherHistory) if call.may_have_outcome() => call.lost = Some(Lost::LookingUp),
-            opened => call.session = opened.map_err(|bad| bad_token("token", bad))?,
-        }
-        Ok(call)
-    }
-
-    fn list_edit(&self, list: &str, envelope: Envelope, edits: &[Edit]) -> Result<Call, Error> {
+    fn list_edit<'a>(
+        &self,
+        list: &str,
+        envelope: Envelope<'a, impl AsRef<str>>,
+        edits: &[Edit],
+    ) -> Result<Unopened<'a>, Error> {
         let call =
             self.edit(Key::new(list::KIND, name("list", list)?), envelope, Edit::encode_batch(edits))?;
-        Ok(Call { parts: edits.len() as u8, ..call })
+        Ok(Unopened { parts: edits.len() as u8, ..call })
     }
 
-    fn edit(&self, key: Key, envelope: Envelope, edit: EditBytes) -> Result<Call, Error> {
+    fn edit<'a>(
+        &self,
+        key: Key,
+        envelope: Envelope<'a, impl AsRef<str>>,
+        edit: EditBytes,
+    ) -> Result<Unopened<'a>, Error> {
         let Envelope { id, token, writer, number, only_seen, after, await_after, answered } = envelope;
         if await_after && self.format < trellis_format::FORMAT_6 {
             return Err(invalid(
@@ -250,11 +305,14 @@ impl Rules<'_> {
             writer: parse_writer(writer, number)?,
             number,
             only_seen,
-            after: after.iter().map(|id| parse_id("each of `after`", id)).collect::<Result<_, _>>()?,
+            after: after
+                .iter()
+                .map(|id| parse_id("each of `after`", id.as_ref()))
+                .collect::<Result<_, _>>()?,
             await_after,
             answered: answered.transpose().map_err(|bad| bad_token("token in `answered`", bad))?,
         };
-        self.call(key, token, Action::Edit(request))
+        Ok(Unopened::new(key, token, Action::Edit(request)))
     }
 
     fn order(&self, id: &str, operation: Vec<u8>, sync: i32, brief: bool) -> Result<Action, Error> {
@@ -275,6 +333,15 @@ impl Rules<'_> {
         }
         parse_id("the id", text)
     }
+}
+
+#[inline]
+fn on_list<'a>(list: &str, token: &'a str, action: Action) -> Result<Unopened<'a>, Error> {
+    Ok(Unopened::new(Key::new(list::KIND, name("list", list)?), token, action))
+}
+
+fn on_counter<'a>(counter: &str, token: &'a str, action: Action) -> Result<Unopened<'a>, Error> {
+    Ok(Unopened::new(Key::new(counter::KIND, name("counter", counter)?), token, action))
 }
 
 fn claim(ClaimRequest { item, items, shopper, for_s, .. }: &ClaimRequest) -> Result<Vec<u8>, Error> {
@@ -469,6 +536,28 @@ mod tests {
             check(request::Call::Change(change(i64::MIN))),
         ] {
             assert_eq!(refused.err(), Some(ErrorCode::Invalid));
+        }
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::prelude::ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn a_request_that_is_read_in_place_meets_the_same_rules(request in crate::in_place::tests::requests()) {
+            let seal = Seal::new(&[1; 16], &Default::default());
+            let rules = Rules { seal: &seal, now_unix_millis: NOW, format: trellis_format::FORMAT_6 };
+            let bytes = prost::Message::encode_to_vec(&request);
+            let borrowed = Borrowed::parse(&bytes).unwrap();
+            let checked = [rules.check_borrowed(&borrowed), rules.check_but_token(request.call.as_ref().unwrap())];
+            let [in_place, decoded] = checked.map(|checked| {
+                checked.map(|Unopened { key, mut action, parts, token }| {
+                    if let Action::Edit(edit) = &mut action && borrowed.id.is_empty() {
+                        edit.id = edit.id.map(|_made_at_random| RequestId([0; 16]));
+                    }
+                    (key, format!("{action:?}"), parts, token)
+                })
+            });
+            assert_eq!(in_place, decoded);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Where every client's request comes in: it is checked, and goes to the worker that owns its shard.
 //!
 //! A batch stays a batch, with one message for each worker concerned. Whatever is refused here has cost no
-//! worker anything.
+//! worker anything. Only one check is left to the worker: that of the token of a pipeline's read or edit.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -13,10 +13,13 @@ use prost::encoding::{decode_key, decode_varint};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use trellis_api::{Error, ErrorCode, Joined, Overload, Request, request};
+use trellis_lattice::Key;
+use trellis_replica::Action;
 use trellis_security::Grant;
 
 use crate::admission::{Account, HouseholdId, cost};
-use crate::call::{Call, Rules};
+use crate::call::{Call, Rules, Unopened};
+use crate::in_place::Borrowed;
 use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
 use crate::wakes::poll_relayed;
@@ -24,6 +27,8 @@ use crate::worker::{Asker, Sorter, uptime};
 use crate::{errors, guard, render};
 
 pub const MOST_REQUEST_BYTES: usize = 1 << 20;
+/// A longer request gains nothing from being read in place.
+const MAX_BORROWED_BYTES: usize = 16 << 10;
 /// For the body of a single call to arrive.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A larger batch is taken in slices, so that a client can be made to read its answers in between.
@@ -123,17 +128,25 @@ impl<'a> Door<'a> {
     /// Lets a valid call in, if the node is open and the credential allows it.
     #[inline]
     pub fn admit(&self, call: Result<Call, Error>) -> Result<Call, Error> {
-        let checked = match (self.is_closed, self.node.membership.why_closed()) {
+        let allowed = |call: Call| self.check_rights(&call.key, &call.action).map(|()| call);
+        self.check_open().and(call).and_then(allowed).map_err(|error| self.refuse(error))
+    }
+
+    #[inline]
+    fn check_open(&self) -> Result<(), Error> {
+        match (self.is_closed, self.node.membership.why_closed()) {
             (true, _) => Err(errors::stopping()),
             (_, Some(why)) => Err(errors::closed(why)),
-            _ => call,
-        };
-        let call = checked.map_err(|error| self.refuse(error))?;
-        if self.node.signer.is_some() {
-            guard::judge(self.grant, &call, self.rules.now_unix_millis)
-                .map_err(|error| self.refuse(error))?;
+            _ => Ok(()),
         }
-        Ok(call)
+    }
+
+    #[inline]
+    fn check_rights(&self, key: &Key, action: &Action) -> Result<(), Error> {
+        match self.node.signer {
+            Some(_) => guard::judge(self.grant, key, action, self.rules.now_unix_millis),
+            None => Ok(()),
+        }
     }
 
     /// Counts an error that comes from no worker.
@@ -217,6 +230,13 @@ impl<'a> Door<'a> {
 
     /// Sorts one request of a stream, or answers it at once.
     fn read(&self, bytes: &[u8], sorter: &mut Sorter, at_once: &mut Vec<u8>) -> Result<(), Error> {
+        if bytes.len() <= MAX_BORROWED_BYTES
+            && let Some(request) = &Borrowed::parse(bytes)
+        {
+            debug_assert_eq!(decode(bytes), Ok(request.to_request()));
+            self.sort(request.tag, self.rules.check_borrowed(request), sorter, at_once);
+            return Ok(());
+        }
         match decode::<Request>(bytes) {
             // A request for nothing is a ping.
             Ok(Request { tag: 0, call: None }) => {
@@ -226,17 +246,32 @@ impl<'a> Door<'a> {
                 let error = errors::invalid("the request has no call that this node knows; set one");
                 render::error(at_once, tag, &self.refuse(error));
             }
-            Ok(Request { tag, call: Some(request) }) => match self.check(&request) {
-                Ok(call) if is_join(&request) => render::joined(at_once, tag, &self.join(&call)),
-                Ok(call) => sorter.push(tag, call),
+            Ok(Request { tag, call: Some(request) }) if is_join(&request) => match self.check(&request) {
+                Ok(call) => render::joined(at_once, tag, &self.join(&call)),
                 Err(error) => render::error(at_once, tag, &error),
             },
+            Ok(Request { tag, call: Some(request) }) => {
+                self.sort(tag, self.rules.check_but_token(&request), sorter, at_once)
+            }
             Err(error) => {
                 let Tag { tag } = Tag::decode(bytes).map_err(|_| self.refuse(malformed()))?;
                 render::error(at_once, tag, &self.refuse(error));
             }
         }
         Ok(())
+    }
+
+    #[inline]
+    fn sort(&self, tag: u64, call: Result<Unopened, Error>, sorter: &mut Sorter, at_once: &mut Vec<u8>) {
+        let is_let_in =
+            |call: &Unopened| self.check_open().is_ok() && self.check_rights(&call.key, &call.action).is_ok();
+        match call {
+            Ok(call) if call.may_be_opened_later() && is_let_in(&call) => sorter.push_sealed(tag, call),
+            call => match self.admit(call.and_then(|call| self.rules.open(call))) {
+                Ok(call) => sorter.push(tag, call),
+                Err(error) => render::error(at_once, tag, &error),
+            },
+        }
     }
 }
 

@@ -12,12 +12,13 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use tokio::time::Instant;
 use trellis_api::{Error, ErrorCode, request};
+use trellis_lattice::Key;
 use trellis_lattice::list::{self, Operation};
 use trellis_replica::Action;
 use trellis_security::{BadCredential, Grant, Rights, Signer};
 
 use crate::admission::{Account, HouseholdId};
-use crate::call::Call;
+use crate::call::may_take_effect;
 use crate::door::{Door, Rendered};
 use crate::node::Node;
 
@@ -168,19 +169,19 @@ impl FromRequestParts<Arc<Node>> for Caller {
 }
 
 /// Whether a secured node may run this call for a caller with this grant.
-pub fn judge(grant: Option<&Grant>, call: &Call, now_unix_millis: u64) -> Result<(), Error> {
+pub fn judge(grant: Option<&Grant>, key: &Key, action: &Action, now_unix_millis: u64) -> Result<(), Error> {
     let grant = grant.ok_or_else(missing)?;
-    let needed = if call.may_take_effect() { Rights::Write } else { Rights::Read };
+    let needed = if may_take_effect(action) { Rights::Write } else { Rights::Read };
     if grant.has_expired(now_unix_millis) {
         Err(expired())
     } else if !grant.includes(needed) {
         Err(lacking(needed))
-    } else if !grant.covers(call.key.name()) {
+    } else if !grant.covers(key.name()) {
         let prefixes = Vec::from_iter(grant.prefixes().iter().map(|it| format!("{it:?}"))).join(" or ");
         let message = format!("the credential is only for names that start with {prefixes}");
         Err(Error::new(ErrorCode::Forbidden, message + "; use one of those, or another credential"))
     } else if let Some(shopper) = grant.shopper()
-        && acts_as_another(call, shopper)
+        && acts_as_another(key, action, shopper)
     {
         let message =
             format!("the credential claims, releases and checks out only as {shopper:?}, and cannot erase");
@@ -191,9 +192,9 @@ pub fn judge(grant: Option<&Grant>, call: &Call, now_unix_millis: u64) -> Result
 }
 
 /// An ordered operation on a list that names no shopper at all is none of one shopper's business.
-fn acts_as_another(call: &Call, own: &str) -> bool {
+fn acts_as_another(key: &Key, action: &Action, own: &str) -> bool {
     use Operation::{Checkout, Claim, ClaimAll, Release};
-    let (Some(list::KIND), Action::Order { operation, .. }) = (call.key.kind(), &call.action) else {
+    let (Some(list::KIND), Action::Order { operation, .. }) = (key.kind(), action) else {
         return false;
     };
     !matches!(

@@ -26,6 +26,7 @@ mod grpc;
 mod guard;
 mod http;
 mod import;
+mod in_place;
 mod listener;
 mod lobby;
 mod logging;

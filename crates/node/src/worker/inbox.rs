@@ -12,26 +12,26 @@ use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use trellis_api::Overload;
 use trellis_lattice::Key;
 use trellis_mesh::{Lane, NodeId};
-use trellis_replica::{BatchId, Done, ObjectStatus, ShardId};
+use trellis_replica::{Action, BatchId, Done, ObjectStatus, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
+use super::calls::{Calls, Label, REQUEST_BYTES};
 use super::crew::CrewSize;
 use super::doze::Dozers;
 use super::pace::{Crowd, smooth};
 use super::replies::Asker;
 use super::report::Report;
 use crate::admission::{Account, Shares, Turnstile};
-use crate::call::Call;
+use crate::call::{Call, Unopened};
 use crate::memory::QueueLimits;
 use crate::outlet::Part;
 
-/// Few requests are shorter on the wire.
-const REQUEST_BYTES: usize = 64;
 const MAX_USUAL_TURN: Duration = Duration::from_millis(2);
 const HOUSEHOLDS_LINGER: Duration = Duration::from_secs(600);
 /// What a merge brings is agreed on, stored and collected within this time, which is as much work again.
@@ -71,19 +71,11 @@ pub enum Event {
     Look,
 }
 
-pub struct Tagged {
-    pub tag: u64,
-    pub shard: ShardId,
-    /// The hash of the object's name.
-    pub list: u64,
-    pub call: Call,
-}
-
 pub struct Batch {
     pub asker: Asker,
     pub account: Account,
     pub arrived: Duration,
-    pub calls: Vec<Tagged>,
+    pub calls: Calls,
 }
 
 /// One for the unlimited account, and one for all households.
@@ -188,13 +180,7 @@ impl Inbox {
     }
 
     /// Adds the tags of the calls for which there is no room to `refused`.
-    fn offer(
-        &self,
-        asker: Asker,
-        account: &Account,
-        mut calls: Vec<Tagged>,
-        refused: &mut Vec<(Overload, u64)>,
-    ) {
+    fn offer(&self, asker: Asker, account: &Account, mut calls: Calls, refused: &mut Vec<(Overload, u64)>) {
         let arrived = uptime();
         let mut queue = self.lock();
         let line = &mut queue.lines[class_of(account)];
@@ -204,12 +190,15 @@ impl Inbox {
             queued if queued < self.limits.requests => {
                 let reason =
                     if account.is_limited() { Overload::HouseholdShare } else { Overload::ListShare };
-                let unfair = calls.extract_if(.., |call| !line.shares.grant(account.flow(call.list)));
-                refused.extend(unfair.map(|call| (reason, call.tag)));
+                calls.retain(|call| {
+                    let is_fair = line.shares.grant(account.flow(call.list));
+                    refused.extend((!is_fair).then_some((reason, call.tag)));
+                    is_fair
+                });
             }
             _ => {
                 drop(queue);
-                return refused.extend(calls.iter().map(|call| (Overload::QueueFull, call.tag)));
+                return refused.extend(calls.tags().map(|tag| (Overload::QueueFull, tag)));
             }
         }
         if !calls.is_empty() {
@@ -413,25 +402,26 @@ impl Inboxes {
         account: &Account,
         client: oneshot::Sender<Part>,
     ) -> Result<(), Overload> {
-        let ((worker, call), mut refused) = (self.route(0, call), Vec::new());
-        self.inboxes[worker].offer(Asker::Single(client), account, vec![call], &mut refused);
+        let ((worker, label), mut refused) = (self.route(0, &call.key, &call.action), Vec::new());
+        self.inboxes[worker].offer(Asker::Single(client), account, Calls::of_one(label, call), &mut refused);
         refused.pop().map_or(Ok(()), |(reason, _)| Err(reason))
     }
 
-    fn route(&self, tag: u64, call: Call) -> (usize, Tagged) {
-        let shard = match &call.action {
-            trellis_replica::Action::Names(from) => from.shard,
-            trellis_replica::Action::Feed(from) | trellis_replica::Action::FeedSince(from, _) => from.shard,
-            _ => ShardId(trellis_api::shard_of(call.key.name(), self.shards)),
+    #[inline]
+    fn route(&self, tag: u64, key: &Key, action: &Action) -> (usize, Label) {
+        let shard = match action {
+            Action::Names(from) => from.shard,
+            Action::Feed(from) | Action::FeedSince(from, _) => from.shard,
+            _ => ShardId(trellis_api::shard_of(key.name(), self.shards)),
         };
-        (shard.host(self.inboxes.len()), Tagged { tag, shard, list: xxh3_64(call.key.as_bytes()), call })
+        (shard.host(self.inboxes.len()), Label { tag, shard, list: xxh3_64(key.as_bytes()) })
     }
 }
 
 /// Splits one batch of calls into one for each worker.
 pub struct Sorter<'a> {
     inboxes: &'a Inboxes,
-    calls: Vec<Vec<Tagged>>,
+    calls: SmallVec<[Calls; 4]>,
     expected: usize,
 }
 
@@ -439,16 +429,18 @@ impl<'a> Sorter<'a> {
     /// `bytes` is the batch's size on the wire.
     pub fn new(inboxes: &'a Inboxes, bytes: usize) -> Self {
         let expected = (bytes / REQUEST_BYTES / inboxes.all().len()).clamp(1, 256);
-        Self { inboxes, calls: inboxes.all().iter().map(|_| Vec::new()).collect(), expected }
+        Self { inboxes, calls: inboxes.all().iter().map(|_| Calls::default()).collect(), expected }
     }
 
     pub fn push(&mut self, tag: u64, call: Call) {
-        let (worker, call) = self.inboxes.route(tag, call);
-        let calls = &mut self.calls[worker];
-        if calls.is_empty() {
-            calls.reserve_exact(self.expected);
-        }
-        calls.push(call);
+        let (worker, label) = self.inboxes.route(tag, &call.key, &call.action);
+        self.calls[worker].push(label, call, self.expected);
+    }
+
+    #[inline]
+    pub fn push_sealed(&mut self, tag: u64, call: Unopened) {
+        let (worker, label) = self.inboxes.route(tag, &call.key, &call.action);
+        self.calls[worker].push_sealed(label, call, self.expected);
     }
 
     /// Returns the tags of the calls for which there was no room. It can be filled again.
@@ -466,7 +458,7 @@ impl<'a> Sorter<'a> {
 #[cfg(test)]
 mod tests {
     use trellis_lattice::{Key, list};
-    use trellis_replica::{Action, Token};
+    use trellis_replica::Token;
 
     use super::*;
     use crate::admission::{Admission, Budget, HouseholdId};

@@ -7,6 +7,7 @@
 //! It has a thread of its own, but whoever holds its lock may run it. Under light load one of the [`crew`] takes its
 //! [`turn`], or a door thread may [`stand_in`] for it. Between turns, the log's thread may run an [`errand`] for it.
 
+mod calls;
 mod crew;
 mod doze;
 mod errand;
@@ -38,8 +39,9 @@ use trellis_mesh::{Lane, NodeId, Peers};
 use trellis_replica::{Output, PREFETCHED, ShardId};
 use trellis_transport::Writes;
 
+use self::calls::Calls;
 pub use self::doze::Doze;
-use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
+use self::inbox::{ByClass, HOUSEHOLDS, Inbox};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::lanes::{BulkShare, FrameQueue};
 use self::pace::{BEAT, Pace, beat_after};
@@ -97,7 +99,7 @@ pub struct Worker {
     /// Events and batches of requests in this turn.
     deliveries: usize,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
-    intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
+    intake: VecDeque<(ReplyId, Duration, Calls)>,
     shedding: ByClass<Shedding>,
     loads: Loads<(ShardId, Key), Pending>,
     tickets: Tickets,
@@ -226,16 +228,8 @@ impl Worker {
                 self.shedding.iter_mut().for_each(Shedding::queue_ran_empty);
                 return;
             }
-            let upcoming = self.intake.iter().flat_map(|(.., calls)| calls.as_slice());
-            self.host.prefetch(upcoming.map(|next| (next.shard, &next.call.key, &next.call.action)));
-            for _ in 0..PREFETCHED {
-                let Some((reply, arrived, calls)) = self.intake.front_mut() else { break };
-                let (reply, arrived, call) = (*reply, *arrived, calls.next().expect("no batch is empty"));
-                if calls.len() == 0 {
-                    self.intake.pop_front();
-                }
-                self.admit(reply, arrived, call);
-            }
+            self.host.prefetch(self.intake.iter().flat_map(|(.., calls)| calls.upcoming()));
+            self.admit_prefetched();
             self.now = uptime();
             if self.now >= until {
                 // What makes households wait then is not a queue of their own, and shedding them would not shorten it.
@@ -247,16 +241,29 @@ impl Worker {
         }
     }
 
+    fn admit_prefetched(&mut self) {
+        let mut intake = std::mem::take(&mut self.intake);
+        for _ in 0..PREFETCHED {
+            let Some((reply, arrived, calls)) = intake.front_mut() else { break };
+            let (request, sealed) = calls.pop().expect("no batch is empty");
+            self.admit(*reply, *arrived, request, sealed);
+            if calls.is_empty() {
+                intake.pop_front();
+            }
+        }
+        self.intake = intake;
+    }
+
     /// Most batches are too small to be worth prefetching alone.
     fn fill_intake(&mut self, inbox: &Inbox) {
         let mut calls: usize = self.intake.iter().map(|(.., calls)| calls.len()).sum();
         while calls < PREFETCHED
             && let Some(batch) = inbox.take_batch()
         {
-            prefetch(&batch.calls[..batch.calls.len().min(PREFETCHED)]);
+            batch.calls.prefetch();
             calls += batch.calls.len();
             let reply = self.replies.open(batch.asker, batch.account, batch.calls.len());
-            self.intake.push_back((reply, batch.arrived, batch.calls.into_iter()));
+            self.intake.push_back((reply, batch.arrived, batch.calls));
             self.deliveries += 1;
         }
     }

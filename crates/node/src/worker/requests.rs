@@ -6,7 +6,8 @@ use trellis_api::{Error, Overload};
 use trellis_replica::{Action, Answer, Presence, Refusal, Request, Ticket, Token};
 
 use super::Worker;
-use super::inbox::{ByClass, Event, Tagged, class_of};
+use super::calls::Tagged;
+use super::inbox::{ByClass, Event, class_of};
 use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
@@ -34,9 +35,20 @@ const RESERVE_FROM_BYTES: usize = 4 << 10;
 const LONG_EDIT_BYTES: ByClass<usize> = [1 << 10, 16 << 10];
 
 impl Worker {
-    pub(super) fn admit(&mut self, reply: ReplyId, arrived: Duration, mut request: Tagged) {
+    /// `sealed` is the text of the request's token, if that has yet to be opened.
+    #[inline]
+    pub(super) fn admit(
+        &mut self,
+        reply: ReplyId,
+        arrived: Duration,
+        mut request: Tagged,
+        sealed: Option<&str>,
+    ) {
         if let Err(reason) = self.judge(reply, arrived, &request) {
             return self.write_error(reply, request.tag, &reason.into());
+        }
+        if let Err(error) = self.open(&mut request.call, sealed) {
+            return self.write_error(reply, request.tag, &error);
         }
         if self.read_now(reply, arrived, &mut request).is_some() {
             return;
@@ -47,8 +59,15 @@ impl Worker {
             Err(reason) => return self.write_error(reply, request.tag, &reason.into()),
         };
         let (Tagged { tag, shard, list, call }, with) = (request, Holder::Host);
-        let pending = Pending { reply, tag, shard, list, arrived, call, with, awaits, _wait, room: None };
-        if self.seated[shard.0 as usize] { self.ask_host(pending) } else { self.pass_on(pending) }
+        let is_seated = self.seated[shard.0 as usize];
+        let sealed = sealed.filter(|_| is_seated).map(Box::from);
+        let pending =
+            Pending { reply, tag, shard, list, arrived, call, sealed, with, awaits, _wait, room: None };
+        if is_seated { self.ask_host(pending) } else { self.pass_on(pending) }
+    }
+
+    fn open(&self, call: &mut Call, sealed: Option<&str>) -> Result<(), Error> {
+        sealed.map_or(Ok(()), |token| call.open(token, &self.node.seal, self.map.format.written))
     }
 
     /// Most reads wait for nothing, and so need no place, no ticket and no copy of their token.
@@ -217,15 +236,20 @@ impl Worker {
         if is_urgent { self.host.request_urgently(request) } else { self.host.request(request) }
     }
 
-    fn request_for(&mut self, pending: Pending) -> Request {
-        let Pending { shard, call, .. } = &pending;
-        let (shard, key, session, action) =
-            (*shard, call.key.clone(), call.session.clone(), call.next_action());
+    #[inline]
+    fn request_for(&mut self, mut pending: Pending) -> Request {
+        let Pending { shard, call, sealed, .. } = &mut pending;
+        let session = if sealed.is_some() { std::mem::take(&mut call.session) } else { call.session.clone() };
+        let (shard, key, action) = (*shard, call.key.clone(), call.next_action());
         Request { ticket: self.tickets.issue(pending).0, shard, key, session, action }
     }
 
     /// Answers are taken after the host's flush, perhaps by another thread, so the worker needs one more iteration.
     fn ask_host_again(&mut self, mut pending: Pending) {
+        debug_assert!(
+            pending.sealed.is_none(),
+            "invariant: a call that may have an outcome keeps its session"
+        );
         pending.room = None;
         self.ask_host(pending);
         self.node.inboxes.all()[self.index].post(Event::Look);
@@ -260,7 +284,12 @@ impl Worker {
             Answer::Names { read_bytes, .. } | Answer::Feed(trellis_replica::FeedPage { read_bytes, .. }) => {
                 self.charge_work(&pending, cost::of_loaded(*read_bytes))
             }
-            Answer::Refused(Refusal::NotHere) => return self.pass_on(pending),
+            Answer::Refused(Refusal::NotHere) => {
+                return match self.open(call, pending.sealed.take().as_deref()) {
+                    Ok(()) => self.pass_on(pending),
+                    Err(error) => self.fail(&pending, &error),
+                };
+            }
             Answer::Shown { token, .. }
                 if call.awaits_change && call.session.frontier.covers(&token.frontier) =>
             {

@@ -23,6 +23,8 @@ pub struct Pending {
     pub list: u64,
     pub arrived: Duration,
     pub call: Call,
+    /// The token's text, if it came sealed. Then the host is given the session itself, and no copy is kept.
+    pub sealed: Option<Box<str>>,
     pub with: Holder,
     pub awaits: Awaits,
     pub _wait: Option<Wait>,
