@@ -14,8 +14,9 @@ use crate::call::{Call, Unopened};
 
 /// Few requests are shorter on the wire.
 pub const REQUEST_BYTES: usize = 64;
-/// Further on, the processor sees for itself what will be read next.
-const START_BYTES: usize = 1024;
+/// How far ahead of the call at hand tokens and edits are asked for. They were written on another core.
+const TOKEN_BYTES_AHEAD: usize = 512;
+const EDITS_AHEAD: usize = 2;
 
 /// Where a call belongs, and how its answer is known.
 #[derive(Clone, Copy)]
@@ -110,12 +111,12 @@ impl Calls {
         self.calls.iter().map(|(label, _)| label.tag)
     }
 
-    /// They were written on another core.
+    /// Asks for the first few. Each [`Self::pop`] asks for more.
     pub fn prefetch(&self) {
         let (calls, _) = self.calls.as_slices();
         prefetch(&calls[..calls.len().min(PREFETCHED)]);
-        prefetch(&self.edits[..self.edits.len().min(PREFETCHED / 4)]);
-        prefetch(&self.tokens.as_bytes()[..self.tokens.len().min(START_BYTES)]);
+        prefetch(&self.edits[..self.edits.len().min(EDITS_AHEAD)]);
+        prefetch(&self.tokens.as_bytes()[..self.tokens.len().min(TOKEN_BYTES_AHEAD)]);
     }
 
     pub fn upcoming(&self) -> impl Iterator<Item = (ShardId, &Key, &Action)> {
@@ -132,16 +133,22 @@ impl Calls {
     #[inline]
     pub fn pop(&mut self) -> Option<(Tagged, Option<&str>)> {
         let (Label { tag, shard, list }, packed) = self.calls.pop_front()?;
+        self.calls.get(PREFETCHED).map(prefetch);
         Some(match packed {
             Packed::Opened(call) => (Tagged { tag, shard, list, call: *call }, None),
             Packed::Sealed { key, token, edit, parts } => {
-                let take = |at| std::mem::replace(&mut self.edits[usize::from(at)], Action::Read);
+                let token = token.start as usize..token.end as usize;
+                self.tokens
+                    .as_bytes()
+                    .get(token.start + TOKEN_BYTES_AHEAD..token.end + TOKEN_BYTES_AHEAD)
+                    .map(prefetch);
+                let take = |at| {
+                    self.edits.get(usize::from(at) + EDITS_AHEAD).map(prefetch);
+                    std::mem::replace(&mut self.edits[usize::from(at)], Action::Read)
+                };
                 let mut call = Call::new(key, Token::default(), edit.map_or(Action::Read, take));
                 call.parts = parts;
-                (
-                    Tagged { tag, shard, list, call },
-                    Some(&self.tokens[token.start as usize..token.end as usize]),
-                )
+                (Tagged { tag, shard, list, call }, Some(&self.tokens[token]))
             }
         })
     }
