@@ -282,6 +282,14 @@ impl Replica {
         let fit = || self.voters(cx, Health::Well).iter().filter(|seat| self.is_fit(cx, *seat));
         let cost = |seat: Seat| cx.peers.cost_of_leading(self.tenancy.node(seat));
         let most = cost_to_match(fit().map(cost)).saturating_add(cx.settings.limits.leader_tolerance);
+        static K: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var("K_SPREAD").map_or(0, |it| it.parse().unwrap()));
+        let most =
+            most.saturating_add(Duration::from_millis(if fit().count() < self.tenancy.seats().len() {
+                *K
+            } else {
+                0
+            }));
         fit().filter(|seat| cost(*seat) <= most).collect()
     }
 
