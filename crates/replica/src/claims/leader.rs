@@ -87,6 +87,11 @@ impl LeaderState {
         if has_work || self.stranded.is_some() { Duration::ZERO } else { Duration::MAX }
     }
 
+    /// Coordinators offer again. The turns that it has given out stay so.
+    pub fn forget_unproposed(&mut self) {
+        (self.tallies, self.wants_entry, self.before_retiring) = Default::default();
+    }
+
     pub fn take_stranded(&mut self, term: u64) -> Option<Vec<Entry>> {
         self.stranded.take().filter(|_| self.term == term)
     }

@@ -545,6 +545,12 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn start_from_nothing(&mut self) {
+        // These have been screened already, and would take the empty object for the list.
+        if self.slot.busy.is_some() {
+            self.refuse_readers(Refusal::Damaged);
+            self.refuse_asks(Refusal::Damaged);
+            self.slot.busy().leader.iter_mut().for_each(|it| it.forget_unproposed());
+        }
         let slot = &mut *self.slot;
         (slot.object, slot.head, slot.unspoken) = (O::empty(&slot.key), Head::default(), None);
         (slot.history, slot.changed) = (History::stored(&slot.head), true);

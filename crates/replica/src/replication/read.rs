@@ -45,6 +45,12 @@ impl<O: Object> Visit<'_, O> {
         self.slot.busy().readers.append(&mut readers);
     }
 
+    pub fn refuse_readers(&mut self, refusal: Refusal) {
+        for reader in std::mem::take(&mut self.slot.busy().readers) {
+            self.refuse(&reader.caller, refusal);
+        }
+    }
+
     /// Answers if it can, and otherwise asks for what it lacks.
     fn try_read(&mut self, Reader { caller, wants }: &mut Reader) -> bool {
         let answer = match wants {

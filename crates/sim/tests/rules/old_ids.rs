@@ -151,3 +151,135 @@ fn old_ids_expire_in_the_store_as_they_would_in_memory() {
     "
     ));
 }
+
+/// The edits that wait for a peer's copy are then in no row and in no log.
+#[test]
+fn an_edit_that_is_nowhere_else_outlasts_a_restart_during_the_repair_of_its_lists_ids() {
+    tell_of_a_thin_list(
+        "
+        cut east
+        dan@east add jam 2  -> ok
+        fay@east add oil 3  -> ok
+        dan@east remove jam -> ok
+        dan@east add jam 5  -> ok
+        checkpoint east
+        crash east
+        rot-ids east
+        start east
+        wait 1000
+        cat@east again
+        wait 8000
+        checkpoint east
+        crash east
+        black-out east
+        start east
+        wait 3000
+        heal
+        settle
+        cat@east again      -> ok
+        dan@west read       -> jam 5, oil 3
+    ",
+    );
+}
+
+#[test]
+fn a_late_repeat_at_a_cut_replica_counts_once_while_the_others_collect() {
+    tell_of_a_thin_list(&format!(
+        "
+        cut east
+        cat@east again                     -> ok
+        fay@east add jam 2 queued aged 400 -> ok
+        fay@west again                     -> ok
+        bob@west checkout 1                -> won, jam 2, unheard east
+        wait 80000
+        bob@west claim tea session         -> absent
+        checkpoint {EVERYONE}
+        crash east
+        heal
+        settle
+        fay@north again                    -> ok
+        {}
+    ",
+        repeats_at("east")
+    ));
+}
+
+#[test]
+fn a_late_first_copy_is_replayed_onto_a_thin_row() {
+    tell_of_a_thin_list(&format!(
+        "
+        fay@east add jam 2 queued aged 400 -> ok
+        bob@west checkout 1                -> won, jam 2
+        crash {EVERYONE}
+        heal
+        wait 5000
+        settle
+        bob@south read                     -> empty
+        fay@north again                    -> ok
+        {}
+    ",
+        repeats_at("south")
+    ));
+}
+
+#[test]
+fn a_replica_that_has_lost_ids_spoils_no_backup() {
+    tell_of_a_thin_list("crash west \n rot-ids west \n heal \n wait 200000 \n settle \n backup \n restore");
+}
+
+/// The read waits for the peers to check the disk, and meanwhile the list misses its ids.
+#[test]
+fn a_read_that_waits_while_its_list_loses_its_ids_is_not_shown_an_empty_one() {
+    tell_of_a_thin_list(&format!(
+        "
+        dan@west add jam 2  -> ok
+        bob@west claim jam  -> won 2
+        wait 1000
+        checkpoint {EVERYONE}
+        crash {EVERYONE}
+        rot-ids west
+        heal
+        cut west
+        fay@west read       -> behind
+    "
+    ));
+}
+
+/// No row is harmed.
+#[test]
+#[should_panic(expected = "but it was: empty")]
+fn known_issue_items_go_with_the_accepted_loss_of_their_lists_ids() {
+    let words = String::from_iter(EVERYONE.split(' ').map(|node| format!("accept-loss {node} \n")));
+    tell_of_a_thin_list(&format!(
+        "
+        dan@west add jam 2  -> ok
+        bob@west claim jam  -> won 2
+        wait 1000
+        checkpoint {EVERYONE}
+        crash {EVERYONE}
+        rot-ids {EVERYONE}
+        heal
+        wait 200000
+        {words}
+        wait 60000
+        fay@west read       -> jam 2, bob has jam
+    "
+    ));
+}
+
+/// The leader has an offer in hand while an entry waits for the ids.
+#[test]
+fn a_claim_has_one_winner_while_a_slow_store_reads_old_ids() {
+    tell_of_a_thin_list(
+        "
+        dan@west add jam 2                 -> ok
+        wait 500
+        crawl 800 central north south east
+        fay@west add oil 1 queued aged 400 -> ok
+        bob@west claim jam session         -> won 2
+        crash west
+        election
+        gil@north claim jam session        -> lost to bob
+    ",
+    );
+}
