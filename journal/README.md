@@ -32,6 +32,7 @@ These twelve, in this order, explain most of the design.
 | [decreases-as-a-flow](decreases-as-a-flow.md) | A decrease takes only from what it saw: the rule, long items, and the change from the old rule |
 | [sums-and-checkouts-in-a-flow](sums-and-checkouts-in-a-flow.md) | What a checkout leaves of a flow, what a sum makes of it, which edits are sealed, and the oracle for all that |
 | [review-of-the-flow](review-of-the-flow.md) | What a second reader checked in the oracle, planted in the rule, and broke |
+| [review-of-the-short-paths](review-of-the-short-paths.md) | What a second reader checked in the short ways of requests, reads, Raft, frames and collections, and what nothing checks |
 | [order-of-edits](order-of-edits.md) | Keeping each edit before those that saw it, whichever copies a replica has |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [claims-without-holds](claims-without-holds.md) | Tentative Raft entries. They replace the holds of `one-round-trip` |
