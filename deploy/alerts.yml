@@ -61,7 +61,7 @@ groups:
           summary: "{{ $labels.instance }} has lost data in {{ $value }} shards that no other replica has."
           action: >-
             Lost lists answer with an error, and the rest serve. No backup is whole. `trellis accept-loss` says what is known of them.
-            Restore a backup, or run it with --yes. See "Damage" in docs/recovery.md.
+            Restore a backup, or run it with --yes. See "Accept a loss" in docs/recovery.md.
 
       - alert: TrellisShedsLoad
         expr: >-
