@@ -1,6 +1,6 @@
 # Comparing with Redis and etcd
 
-`scripts/compare` runs each in turn with Trellis, three times. [Performance](../docs/performance.md) has the figures.
+`scripts/compare` runs each in turn with Trellis, three times. [Another entry](figures-of-earlier-formats.md#interfaces-and-peers) has the figures.
 
 ## The problem
 

@@ -5,7 +5,7 @@ Version 0.2.0 replaced the lattice, the claims and the transport. Each was timed
 ## Method
 
 `9ba57768` took turns with 0.1.0 (`e3f7f27`), three times each, and then with [the baseline](baseline.md) (`43361d4`) on another machine of the same kind.
-[Performance](../docs/performance.md) has the hardware and the build. Each run had a new seed, 244,000 operations a second, 800,000 lists, and 30 s after a warm-up of 10.
+[Another entry](figures-of-earlier-formats.md#hardware-and-method) has the hardware and the build. Each run had a new seed, 244,000 operations a second, 800,000 lists, and 30 s after a warm-up of 10.
 
     trellis bench scenarios/peak-few-lists.toml --scale 0.2 --duration 30
 
@@ -91,7 +91,7 @@ The others are those of [turns in two halves](turns-in-two-halves.md), as record
 ## Later commits
 
 Links, restarts and hot lists changed after `9ba57768`, so we timed `d6e4a869` in the same way, one cluster at a time. No run had a violation.
-[Performance](../docs/performance.md) and [scaling](../docs/scaling.md#on-one-machine) hold the runs against their targets.
+[That entry](figures-of-earlier-formats.md) and [scaling](../docs/scaling.md#on-one-machine) hold the runs against their targets.
 
 ### A fifth of the peak
 

@@ -56,7 +56,7 @@ Each says what is left, and whether a fix for that has been tried.
 - Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and [two tries](hot-lists-on-starved-nodes.md) did not reproduce them.
 - One `behind` where `session_lost` was due, which [the audit](../audits.md#where-it-stood) saw once.
 - [The leads](../leads.md).
-- [The seeds that have failed and are not yet stories](../../docs/testing.md#the-latest-results).
+- [The seeds that have failed and are not yet stories](../long-checks.md).
 - The limits that the guarantees and the older files here admit, but that no test shows yet.
 
 ## Fixed
