@@ -62,7 +62,8 @@ These twelve, in this order, explain most of the design.
 | [own-edits-as-spans](own-edits-as-spans.md) | A session's own edits, as spans of dots |
 | [remembering-ids](remembering-ids.md) | Remembering ids |
 | [old-ids-beside-the-row](old-ids-beside-the-row.md) | Keeping a month-old list as small as a new one |
-| [review-of-old-ids](review-of-old-ids.md) | What rot in those ids did to waiting reads, and does to a sound row |
+| [review-of-old-ids](review-of-old-ids.md) | What rot in those ids did to waiting reads, and to a sound row |
+| [spare-rows](spare-rows.md) | Keeping the items of a list whose old ids are lost everywhere |
 | [what-the-store-writes](what-the-store-writes.md) | Where the store's 3.6 KB for an edit come from |
 | [seeds-of-lost-outcomes](seeds-of-lost-outcomes.md) | Six failing seeds, traced |
 | [seen-by-the-answers](seen-by-the-answers.md) | Judging "seen" by the answers |

@@ -27,7 +27,7 @@ A checkpoint spills once a list has 128 ids that are two minutes old. Only forma
 - **No fourth table.** The blocks lie among the outcomes, so holes, parity, scrubs and rewrites cover them. The repair of such a hole writes again each list whose block it may have held.
   The price: a hole in a run with blocks no longer ends by the expiry of its outcomes.
 - **A missing id must not pass for a malformed change,** which would count as empty. So the lattice returns no error for it. It asserts, in every build, that it is shown no id below its boundary.
-- **Digests cannot see a lost block.** The row has a hash of the ids. A list that finds it wrong starts from nothing, as if its row were lost, but keeps its unagreed edits as waiting changes.
+- **Digests cannot see a lost block.** The row has a hash of the ids. A list that finds it wrong starts from nothing, as if its row were lost, but keeps its unagreed edits as waiting changes, and its row [as a spare](spare-rows.md).
 - **Ids expire by the day, so every list in use would load at midnight.** Rounding the cut's day would have changed answers. Instead a thin list notes the days,
   and replays them when it is next whole, at the latest after seven days and a part of one that differs by list. The ids then are exactly those of a list that never spilled.
 - **A backup scans rows as of one moment, and reads blocks later.** So a replaced block is not deleted, but written once more with a time of expiry.

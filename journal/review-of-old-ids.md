@@ -16,7 +16,7 @@ A list that starts from nothing now turns away its waiting reads and ordered req
 ## The items go with the ids
 
 If every replica loses the blocks, the list answers `behind`, and after `accept-loss` it is empty. Its row, with the items and claims, was sound everywhere.
-With one region, one disk is enough. A hole among the outcomes used to cost only outcomes. This is **not mended**: `known_issue_items_go_with_the_accepted_loss_of_their_lists_ids`.
+With one region, one disk is enough. A hole among the outcomes used to cost only outcomes. [The row is now kept as a spare](spare-rows.md).
 
 The row could stay, with one stretch of time in place of the lost ids, so that any id from before the boundary is refused. Replicas must agree on that, so it needs an entry.
 

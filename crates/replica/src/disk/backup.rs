@@ -86,7 +86,7 @@ impl<O: Object> Shard<O> {
         let strays = reach.strays.iter().map(|(key, seen)| (key, Frontier { turn: 0, seen: seen.clone() }));
         for (key, frontier) in strays {
             let mut has_it = false;
-            self.visit(cx, key, |visit| has_it = visit.covers(&frontier));
+            self.visit_even_if_thin(cx, key, |visit| has_it = visit.covers(&frontier));
             if !has_it {
                 covers = false;
                 self.run(cx, key, Task::Seek(frontier));
@@ -388,7 +388,7 @@ impl Founding {
                     first_disk_of: None,
                     may_lack_earlier_edits: false,
                     accepted: None,
-                    seat_past: Default::default(),
+                    tail: Default::default(),
                 };
                 let base = Base { shard: self.shard, generation: 1, forgotten, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

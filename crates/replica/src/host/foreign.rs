@@ -59,8 +59,7 @@ impl<O: Object> Host<O> {
             let keys = Vec::from_iter(salvaged.chain(shard.cache.slots.values().map(|it| &it.key)).cloned());
             let mut is_done = true;
             for key in keys {
-                let is_thin = shard.cache.get(&key).is_some_and(|slot| slot.old_ids.is_thin());
-                if is_thin || !shard.visit(cx, &key, |visit| visit.salvage_alone()) {
+                if !shard.visit(cx, &key, |visit| visit.salvage_alone()) {
                     shard.run(cx, &key, Task::Seek(Frontier::default()));
                     is_done = false;
                 }

@@ -106,10 +106,8 @@ impl<O: Object> Host<O> {
                 return Some(Err(Refusal::NotHere));
             }
             let mut result = None;
-            if shard.cache.get(key).is_some_and(|slot| slot.old_ids.is_thin()) {
+            if !shard.visit(cx, key, |visit| result = visit.import(import).transpose()) {
                 shard.run(cx, key, Task::Seek(Default::default()));
-                shard.run(cx, key, Task::Keep);
-            } else if !shard.visit(cx, key, |visit| result = visit.import(import).transpose()) {
                 shard.run(cx, key, Task::Keep);
             }
             result

@@ -639,7 +639,7 @@ impl<O: Object> Host<O> {
 
     fn advance(&mut self) {
         while let Some((id, key)) = self.cx.alarms.take_due(self.cx.now()) {
-            self.stir(id, Stirred::Objects, |shard, cx| shard.visit(cx, &key, |_| ()));
+            self.stir(id, Stirred::Objects, |shard, cx| shard.visit_even_if_thin(cx, &key, |_| ()));
         }
         self.continue_replay();
         self.pull();

@@ -3,6 +3,7 @@
 //! A checkpoint [spills](Object::spill_ids) them as a [block](crate::disk::id_blocks), in the same write as the row. That leaves
 //! the list *thin*. Every task passes one gate, [`Slot::lacks_ids_for`], which lets through only the kinds that it knows to be
 //! harmless. Any other is parked with all that follow it, as for a list that is not in memory, until the list is whole again.
+//! Work outside a task gets no thin list from [`Shard::visit`]. So a new kind of task, request or visit is safe without being named here.
 //! A list spills only while nothing waits in its slot, so what has passed the gate never finds the boundary moved.
 
 use bytes::Bytes;
@@ -112,7 +113,10 @@ impl<O: Object> Slot<O> {
             }
             Task::Offer(offer) => earliest_id_of_delta(&offer.edits.as_ref()?.1),
             Task::Apply(_, entry) => self.earliest_id_needed_by(entry),
-            Task::Request(..)
+            Task::Request(
+                _,
+                Action::Read | Action::Order { .. } | Action::OrderedRead | Action::Outcome { .. },
+            )
             | Task::Touch
             | Task::Survey(..)
             | Task::Keep
@@ -181,7 +185,7 @@ impl<O: Object> Shard<O> {
 
     pub fn on_ids_read(&mut self, cx: &mut Context, key: &Key, asked: &Blocks, blocks: &[Bytes]) {
         let mut is_awaited = false;
-        self.visit(cx, key, |visit| {
+        self.visit_even_if_thin(cx, key, |visit| {
             let slot = &mut *visit.slot;
             is_awaited =
                 slot.old_ids.is_being_read() && slot.old_ids.blocks().is_some_and(|it| it.is_same(asked));
@@ -198,4 +202,18 @@ impl<O: Object> Shard<O> {
             self.cache.unpark(cx, key).into_iter().for_each(|task| self.run(cx, key, task.into()));
         }
     }
+}
+
+#[test]
+fn a_thin_list_is_kept_from_all_work_that_is_not_known_to_need_no_old_id() {
+    use crate::rig::{ME, Rig, key};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    let (key, id) = (key(), rig.replica().id);
+    rig.shard.cache.park(&mut rig.cx, &key, Task::Keep);
+    rig.shard.cache.loaded(&mut rig.cx, id, &key, crate::disk::job::Loaded::Sound(None)).unwrap();
+    assert!(rig.shard.visit(&mut rig.cx, &key, |_| ()));
+    rig.shard.cache.slots.get_mut(&key).unwrap().old_ids.boundary = 1;
+    assert!(!rig.shard.visit(&mut rig.cx, &key, |_| ()));
+    let lacks = |task| rig.shard.cache.get(&key).unwrap().lacks_ids_for(&rig.shard.replica, &task);
+    assert!(lacks(Task::Salvage) && !lacks(Task::Keep));
 }

@@ -60,6 +60,7 @@ mod returned_edits;
 pub mod salvage;
 pub mod scrub;
 mod shadows;
+pub mod spare_row;
 mod stranded;
 pub mod succession;
 mod sweep;
@@ -88,6 +89,7 @@ use self::object::{Provisional, Testimony};
 use self::outcomes::{OutcomeSearch, Positions, Supplied};
 use self::outliving::{FindOutliving, Outliving};
 use self::remains::Remains;
+use self::spare_row::SpareRow;
 use crate::catch_up::history::Unsendable;
 use crate::catch_up::listing::Mark;
 use crate::claims::entry::Entry;
@@ -423,7 +425,15 @@ impl Damage {
         }
     }
 
-    pub fn restore(&mut self, stored: StoredDamage) -> Result<(), Malformed> {
+    pub fn spare_rows(&self) -> impl Iterator<Item = (&Key, &SpareRow)> {
+        self.objects.iter().filter_map(|(key, it)| Some((key, it.spare.as_deref()?)))
+    }
+
+    pub fn restore(
+        &mut self,
+        stored: StoredDamage,
+        spare_rows: Vec<(Key, SpareRow)>,
+    ) -> Result<(), Malformed> {
         let mut changes = stored.objects.iter().flat_map(|(.., changes)| changes);
         changes.try_for_each(|encoded| {
             crate::wire::decode::<Change>(encoded).map(|it| _ = self.logged_edits.insert(it.dot))
@@ -435,6 +445,9 @@ impl Damage {
             if let Some(object) = self.objects.get_mut(&entry.key) {
                 object.keep_earlier_entry(entry);
             }
+        }
+        for (key, spare) in spare_rows {
+            self.objects.entry(key).or_default().spare = Some(Box::new(spare));
         }
         self.orphaned_holes = stored.orphaned_holes;
         Ok(())
@@ -862,7 +875,7 @@ impl<O: Object> Shard<O> {
                 self.on_outliving(cx, from, (case, key, after), found)
             }
             RepairMessage::Unsendable(key, row) => {
-                _ = self.visit(cx, &key, |visit| visit.on_unsendable(from, row))
+                _ = self.visit_even_if_thin(cx, &key, |visit| visit.on_unsendable(from, row))
             }
             RepairMessage::Compare(page) => self.replica.on_compare(cx, from, page),
             RepairMessage::OutcomesDiffer(positions) => self.replica.damage.outcome_search.doubt(positions),

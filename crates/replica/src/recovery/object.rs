@@ -6,6 +6,7 @@
 //! says how far its own copy has come and this replica fetches as much.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use trellis_mesh::{Health, Lane, NodeId};
 use super::lineage::lineage_of;
 use super::losses::Span;
 use super::outliving::Search;
+use super::spare_row::SpareRow;
 use super::{Case, Coverage, Damage, RepairMessage, Retry};
 use crate::catch_up::fetch::{Caveats, Fetched};
 use crate::claims::entry::Entry;
@@ -30,7 +32,7 @@ use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
 use crate::replication::stream::Change;
 use crate::store::Table;
-use crate::{Action, Digest, Frontier, Refusal, Seat, Seats};
+use crate::{Action, Digest, Frontier, Refusal, Seat, Seats, wire};
 
 /// How long a request waits for the repair, beyond two round trips.
 const TIMEOUT: Duration = Duration::from_millis(1500);
@@ -39,7 +41,7 @@ const MINORITY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_OBJECTS_PER_TICK: usize = 512;
 
 /// What a peer says of its own copy.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Testimony {
     pub digest: Digest,
     pub index: u64,
@@ -51,11 +53,32 @@ pub struct Testimony {
     older_row: Seen,
     /// How long ago it began the lineage of its copy. None if another replica did, or it has restarted since.
     lineage_age: Option<Duration>,
+    /// Since format 6. That of its [spare row](super::spare_row).
+    #[serde(deserialize_with = "wire::unless_ended", skip_serializing_if = "Option::is_none")]
+    spare_turn: Option<u64>,
+}
+
+impl fmt::Debug for Testimony {
+    /// One of an earlier format must read as it does in that format's fixtures.
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { digest, index, coverage, short, older_row, lineage_age, spare_turn } = self;
+        let mut testimony = out.debug_struct("Testimony");
+        testimony.field("digest", digest).field("index", index).field("coverage", coverage);
+        testimony.field("short", short).field("older_row", older_row).field("lineage_age", lineage_age);
+        if let Some(turn) = spare_turn {
+            testimony.field("spare_turn", turn);
+        }
+        testimony.finish()
+    }
 }
 
 impl Testimony {
     fn is_sound(&self) -> bool {
         self.short.is_some()
+    }
+
+    fn is_lost(&self) -> bool {
+        !self.is_sound() && self.coverage == Coverage::Behind
     }
 
     /// Its row is whole, and its log may have the rest.
@@ -66,7 +89,15 @@ impl Testimony {
     #[cfg(test)]
     pub fn from_behind(head: &Head, object: &impl Object) -> Self {
         let (digest, older_row) = (Digest::of(head, object), Seen::default());
-        Self { digest, index: 0, coverage: Coverage::Behind, short: None, older_row, lineage_age: None }
+        Self {
+            digest,
+            index: 0,
+            coverage: Coverage::Behind,
+            short: None,
+            older_row,
+            lineage_age: None,
+            spare_turn: None,
+        }
     }
 }
 
@@ -105,6 +136,8 @@ pub struct Provisional {
     earlier_entries: Vec<Entry>,
     waiting: Vec<(Duration, Task)>,
     pub(super) outliving: Option<Search>,
+    /// Kept while it has turns that the object lacks.
+    pub(super) spare: Option<Box<SpareRow>>,
 }
 
 impl Provisional {
@@ -126,6 +159,10 @@ impl Provisional {
 
     pub fn changes(&self) -> &[Bytes] {
         &self.changes
+    }
+
+    fn spare_turn(&self) -> Option<u64> {
+        self.spare.as_ref().map(|it| it.turn())
     }
 
     pub fn is_intact(&self) -> bool {
@@ -342,7 +379,8 @@ impl<O: Object> Visit<'_, O> {
         let index = self.slot.head.index;
         let older_row = self.replica.damage.objects.get(&self.slot.key).map(|it| it.older_row.clone());
         let (older_row, lineage_age) = (older_row.unwrap_or_default(), self.lineage_age());
-        let testimony = Testimony { digest, index, coverage, short, older_row, lineage_age };
+        let spare_turn = self.replica.damage.objects.get(&self.slot.key).and_then(Provisional::spare_turn);
+        let testimony = Testimony { digest, index, coverage, short, older_row, lineage_age, spare_turn };
         let lane = if case.is_some() { Lane::Order } else { Lane::Bulk };
         self.replica.send_repair(
             self.cx,
@@ -393,6 +431,8 @@ impl<O: Object> Visit<'_, O> {
         if !self.replica.damage.is_provisional(&self.slot.key) {
             return;
         }
+        let turn = self.slot.head.turn;
+        self.provisional().spare.take_if(|it| it.turn() <= turn);
         self.replica.open_case(self.cx);
         if self.replica.damage.case.is_some() && self.cx.can_write() {
             self.merge_waiting_changes(true);
@@ -437,8 +477,13 @@ impl<O: Object> Visit<'_, O> {
         let index = merged.clone().map(|(_, it)| it.index).fold(self.slot.head.index, u64::max);
         let heard: Seats = merged.map(|(seat, _)| seat).collect();
         // A provisional object can merge nothing from before its retirements, and would wait for those for ever.
-        let is_outdated =
-            |it: &Testimony| it.digest.frontier.seen.retirements() < self.slot.seen().retirements();
+        // Nor does a lost copy that has retirements reach this replica, which need not wait for it if its spare is ahead.
+        let spare_turn = self.replica.damage.objects[&self.slot.key].spare_turn();
+        let is_outdated = |it: &Testimony| {
+            let Frontier { turn, seen } = &it.digest.frontier;
+            seen.retirements() < self.slot.seen().retirements()
+                || seen.retirements() > 0 && it.is_lost() && Some(*turn) < spare_turn
+        };
         let outdated: Seats =
             testimonies.clone().filter(|(_, it)| is_outdated(it)).map(|(seat, _)| seat).collect();
         // Listings go by it, and the entry that would have set it is not coming again.
@@ -522,9 +567,22 @@ impl<O: Object> Visit<'_, O> {
         self.start_from_nothing();
     }
 
-    /// A list without its [old ids](crate::object::old_ids) would count a repeat again, so it is as good as lost.
-    /// Its unagreed edits may be nowhere else. They wait for a peer's copy, like the changes in a log.
+    /// A list without its [old ids](crate::object::old_ids) would count a repeat again. So it counts as lost, and its row
+    /// becomes a [spare](super::spare_row).
     pub fn discard_for_lost_ids(&mut self) {
+        let (key, spare) = (self.slot.key.clone(), self.spare_row());
+        if !self.replica.damage.is_provisional(&key) {
+            self.replica.note_new_damage(self.cx);
+        }
+        self.replica.note_lost_row(&key, None);
+        if Some(spare.turn()) > self.provisional().spare_turn() {
+            self.provisional().spare = Some(Box::new(spare));
+        }
+        self.set_edits_aside();
+    }
+
+    /// Starts from nothing. The unagreed edits may be nowhere else, so they wait for a later copy, like the changes in a log.
+    pub(super) fn set_edits_aside(&mut self) {
         let (key, author) = (self.slot.key.clone(), self.slot.frontier(Point::Agreed));
         let delta = self.cx.bytes(|out| self.slot.object.unagreed(out));
         let mut changes =
@@ -532,10 +590,6 @@ impl<O: Object> Visit<'_, O> {
         for last in self.slot.seen().iter().filter(|dot| dot.is_edit() && !author.seen.has(*dot)) {
             changes.entry(last).or_default();
         }
-        if !self.replica.damage.is_provisional(&key) {
-            self.replica.note_new_damage(self.cx);
-        }
-        self.replica.note_lost_row(&key, None);
         for (&dot, payload) in &changes {
             self.replica.damage.logged_edits.insert(dot);
             let change = Change { key: key.clone(), dot, author: author.clone(), payload };
@@ -654,6 +708,10 @@ impl<O: Object> Visit<'_, O> {
     fn give_up_lost_turns(&mut self) {
         if !self.has_peer_begun_lineage() {
             let outliving = self.take_outliving();
+            if let Some(spare) = self.provisional().spare.take() {
+                self.take_up(*spare);
+                self.merge_waiting_changes(true);
+            }
             let parted_at = self.take_logged_turns(outliving);
             let named = self.last_named_turn();
             self.begin_lineage(named, parted_at);
@@ -680,19 +738,25 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Replicas gather the logs at different times, so two could begin one lineage from different states. Of those that have
-    /// lost the object, only the one in the first seat does. The others fetch it from there.
+    /// lost the object, only the one with the latest spare row does, or else the one in the first seat. The others fetch it from there.
     fn leaves_lineage_to_a_peer(&mut self) -> bool {
         let earlier_seats = self.replica.tenancy.seat.map_or(Seat::MOST, Seat::index);
         // One that lacks a retirement cannot get this copy before its repair has ended.
         let retirements = self.slot.seen().retirements();
-        let can_begin =
-            |it: &Testimony| !it.is_sound() && it.digest.frontier.seen.retirements() >= retirements;
+        let (turn, own_spare) = (self.slot.head.turn, self.provisional().spare_turn());
+        let spare = |it: &Testimony| it.spare_turn.filter(|it| *it > turn);
+        let can_begin = |it: &Testimony| {
+            let can_get_this_copy = it.digest.frontier.seen.retirements() >= retirements;
+            !it.is_sound() && spare(it) == own_spare && (own_spare.is_some() || can_get_this_copy)
+        };
         // Nor can one with a full disk, which is not well.
         let well = self.replica.seats_at_least(self.cx, Health::Well);
         let testimonies = &self.provisional().testimonies;
-        well.iter()
-            .map(Seat::index)
-            .any(|seat| seat < earlier_seats && testimonies[seat].as_deref().is_some_and(can_begin))
+        testimonies.iter().flatten().any(|it| spare(it) > own_spare)
+            || well
+                .iter()
+                .map(Seat::index)
+                .any(|seat| seat < earlier_seats && testimonies[seat].as_deref().is_some_and(can_begin))
     }
 
     /// If so, a second lineage would drop the turns that the peer's is taking. But a lineage from before this damage may be
@@ -851,7 +915,8 @@ fn of_the_replicas_that_have_lost_an_object_only_the_first_begins_its_lineage() 
         rig.visit().doubt(false);
         let (digest, short) = (Digest::of(&rig.slot.head, &rig.slot.object), is_sound.then(Vec::new));
         let (coverage, older_row) = (Coverage::Behind, Seen::default());
-        let testimony = Testimony { digest, index: 0, coverage, short, older_row, lineage_age: None };
+        let testimony =
+            Testimony { digest, index: 0, coverage, short, older_row, lineage_age: None, spare_turn: None };
         rig.visit().provisional().testimonies[seat] = Some(Box::new(testimony));
         assert_eq!(rig.visit().leaves_lineage_to_a_peer(), leaves_it);
     }

@@ -447,8 +447,9 @@ impl<O: Object> Shard<O> {
                 (search.stage, search.holes) =
                     (Stage::FindingMissing, holes.iter().map(|hole| hole.id).collect());
                 let cached = self.cache.slots.values().filter(|slot| slot.history.stored_through > 0);
-                let stored_through =
-                    cached.map(|slot| (slot.key.clone(), slot.history.stored_through)).collect();
+                let cached = cached.map(|slot| (slot.key.clone(), slot.history.stored_through));
+                let spare = replica.damage.spare_rows().map(|(key, it)| (key.clone(), it.stored_through()));
+                let stored_through = cached.chain(spare).collect();
                 replica.run_repair(cx, RepairWork::FindMissing(FindMissing { case, holes, stored_through }));
             }
             Stage::Idle if !search.doubted.is_empty() => {

@@ -57,7 +57,7 @@ impl Replica {
         self.lives.restore(&state.lives);
         (self.standing.disk, self.standing.first_disk_of) = (state.disk, state.first_disk_of);
         self.standing.may_lack_earlier_edits = state.may_lack_earlier_edits;
-        self.standing.past = state.seat_past.body;
+        self.standing.past = state.tail.seat_past.body;
         self.checkpoints.was_base_lost = state.was_base_lost;
         self.checkpoints.salvage.gaps = state.gaps;
         (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
@@ -67,11 +67,11 @@ impl Replica {
         }
         self.fragments.extend(state.fragments);
         self.fragments.note_own_hole(state.fragments_end);
-        self.damage.restore(state.damage)?;
+        self.damage.restore(state.damage, state.tail.spare_rows)?;
         self.damage.stored_acceptance = StoredAcceptance::restored(state.accepted, state.raft.era);
         self.damage.note_former_have(&state.former_have);
         self.losses.merge(state.losses, state.loss_details);
-        self.restore_hindsight(cx, &state.seat_past.hindsight);
+        self.restore_hindsight(cx, &state.tail.seat_past.hindsight);
         state.deadlines.iter().for_each(|(deadline, key)| self.deadlines.set(key, Some(*deadline)));
         state.untidy.iter().for_each(|key| _ = self.untidy.insert(key));
         self.stability.note_passed_edits(state.passed_edits);

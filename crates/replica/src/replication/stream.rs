@@ -294,7 +294,7 @@ impl<O: Object> Shard<O> {
         streams.received.add(dot);
         streams.expect(dot.origin, cx.now() + FLOWING);
         let mut is_taken = false;
-        self.visit(cx, &change.key, |visit| {
+        self.visit_even_if_thin(cx, &change.key, |visit| {
             is_taken = !visit.slot.lacks_ids_for_change(visit.replica, change);
             if is_taken {
                 visit.on_encoded_change(change, encoded);
@@ -317,7 +317,9 @@ impl<O: Object> Shard<O> {
         let mut is_merged = false;
         if self.replica.is_catching_up() {
             let is_in_use = self.is_in_use(cx, &change.key);
-            self.visit(cx, &change.key, |visit| is_merged = visit.merge_ahead(change, is_in_use));
+            self.visit_even_if_thin(cx, &change.key, |visit| {
+                is_merged = visit.merge_ahead(change, is_in_use)
+            });
         }
         if is_merged {
             self.replica.streams.early.note_handed_on(cx.now(), change.dot);

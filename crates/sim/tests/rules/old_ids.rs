@@ -245,26 +245,88 @@ fn a_read_that_waits_while_its_list_loses_its_ids_is_not_shown_an_empty_one() {
     ));
 }
 
-/// No row is harmed.
-#[test]
-#[should_panic(expected = "but it was: empty")]
-fn known_issue_items_go_with_the_accepted_loss_of_their_lists_ids() {
+/// Every replica loses its ids, but no row. That comes between the first two parts, and the operator's word before the third.
+fn tell_of_a_loss_everywhere(before: &str, meanwhile: &str, afterwards: &str) {
     let words = String::from_iter(EVERYONE.split(' ').map(|node| format!("accept-loss {node} \n")));
     tell_of_a_thin_list(&format!(
         "
         dan@west add jam 2  -> ok
         bob@west claim jam  -> won 2
         wait 1000
+        {before}
         checkpoint {EVERYONE}
         crash {EVERYONE}
         rot-ids {EVERYONE}
         heal
         wait 200000
+        fay@west read       -> behind
+        {meanwhile}
         {words}
         wait 60000
-        fay@west read       -> jam 2, bob has jam
+        {afterwards}
     "
     ));
+}
+
+fn all_show(view: &str) -> String {
+    String::from_iter(EVERYONE.split(' ').map(|node| format!("eve@{node} read -> {view} \n")))
+}
+
+#[test]
+fn items_and_claims_outlast_the_accepted_loss_of_their_lists_ids() {
+    let (kept, later) = (all_show("jam 2, bob has jam"), all_show("jam 2, oil 1, bob has jam"));
+    let afterwards = format!(
+        "
+        {kept}
+        ann@north again      -> id_expired
+        dan@south add oil 1  -> ok
+        gil@east claim jam   -> lost to bob
+        wait 1000
+        {later}
+        crash {EVERYONE}
+        heal
+        settle
+        {later}
+        ann@west again       -> id_expired
+        backup
+        restore
+    "
+    );
+    tell_of_a_loss_everywhere("", "", &afterwards);
+}
+
+#[test]
+fn a_spare_row_outlasts_a_restart_and_keeps_the_edits_that_came_after_it() {
+    let meanwhile = format!(
+        "dan@east add oil 1 -> ok \n checkpoint {EVERYONE} \n crash {EVERYONE} \n heal \n wait 20000 \n hal@west add tea 1 -> ok"
+    );
+    tell_of_a_loss_everywhere("", &meanwhile, &all_show("jam 2, oil 1, tea 1, bob has jam"));
+}
+
+/// The first seat would otherwise begin the lineage. No log has the turns that it lacks.
+#[test]
+fn the_latest_spare_row_is_taken_up() {
+    let before = format!(
+        "
+        cut west
+        hal@west add tea 1           -> ok
+        wait 8000
+        dan@east add oil 1           -> ok
+        gil@east claim oil session   -> won 1
+        wait 60000
+        checkpoint {EVERYONE}
+    "
+    );
+    tell_of_a_loss_everywhere(&before, "", &all_show("jam 2, oil 1, tea 1, bob has jam, gil has oil"));
+}
+
+/// Nothing tells any more whether it is a late first copy.
+#[test]
+fn a_writers_repeat_that_comes_while_the_ids_are_lost_disputes_its_item() {
+    let (meanwhile, rest) =
+        ("cat@east again -> ok \n ann@west again -> behind", all_show("jam 2, bob has jam"));
+    let afterwards = format!("eve@west read -> behind \n ida@west remove eggs -> ok \n wait 1000 \n {rest}");
+    tell_of_a_loss_everywhere("", meanwhile, &afterwards);
 }
 
 /// The leader has an offer in hand while an entry waits for the ids.

@@ -6,6 +6,8 @@
 //!
 //! Spilled ids do not expire at once. The list notes each day up to which they should have, and makes up for it when it is restored.
 
+use std::sync::Arc;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{DAY_MILLIS, Ids, Lists, MAX_MARKED_IDS, MAX_MILLIS, MAX_STRETCHES, MAX_WHOLE_IDS, day_of};
@@ -221,6 +223,12 @@ impl Ids {
         self.0 = Some(all.into());
         Ok(())
     }
+
+    fn give_up_spilled(&mut self) {
+        let Some(lists) = self.0.as_mut().map(Arc::make_mut) else { return };
+        lists.stretches.extend(lists.spilled.take().map(|it| 0..it.before));
+        lists.sort_stretches();
+    }
 }
 
 impl Items {
@@ -245,6 +253,10 @@ impl Items {
 
     pub fn restore_ids(&mut self, blocks: &mut dyn Iterator<Item = &[u8]>) -> Result<(), Malformed> {
         self.settled.as_mut().map_or(Ok(()), |it| it.forgotten.ids.restore(blocks))
+    }
+
+    pub fn give_up_ids(&mut self) {
+        self.settled.iter_mut().for_each(|it| it.forgotten.ids.give_up_spilled());
     }
 
     pub fn needs_ids_to_collect(&self, cut: &Cut, delta_bytes: usize) -> bool {
@@ -289,6 +301,7 @@ mod tests {
 
     use super::*;
     use crate::EditId;
+    use crate::items::forgotten::Memory;
     use crate::items::ids::Kept;
 
     fn id(millis: u64) -> EditId {
@@ -365,5 +378,19 @@ mod tests {
         assert_eq!(thin.whole(), Err(Malformed));
         *thin.blocks[0].last_mut().unwrap() ^= 1;
         assert!(thin.whole().is_ok() && thin.blocks.pop().is_some() && thin.whole().is_err());
+    }
+
+    #[test]
+    fn giving_up_the_spilled_ids_refuses_their_time_and_no_later_id() {
+        let mut ids = Ids::NONE;
+        ids.note(
+            &[(id(10), 10, Kept::Whole), (id(20), 20, Kept::Marked), (id(40), 40, Kept::Whole)],
+            (0, 0),
+            false,
+        );
+        assert!(ids.spill(None, 30, 2).is_some());
+        ids.give_up_spilled();
+        let [old, new, taken] = [Memory::Expired(21), Memory::New, Memory::Taken];
+        assert_eq!([10, 15, 20, 21, 40].map(|it| ids.recall(id(it), it, false)), [old, old, old, new, taken]);
     }
 }

@@ -1,6 +1,6 @@
 //! Recovery's part in a [checkpoint](crate::disk::checkpoint). [`Replica::restore`] reads it back.
 
-use crate::disk::checkpoint::State;
+use crate::disk::checkpoint::{State, Tail};
 use crate::host::context::Context;
 use crate::replica::Replica;
 
@@ -22,7 +22,10 @@ impl Replica {
             first_disk_of: self.standing.first_disk_of,
             may_lack_earlier_edits: self.standing.may_lack_earlier_edits,
             accepted: self.acceptance_to_store(cx),
-            seat_past: self.with_hindsight(cx, self.standing.past.clone()),
+            tail: Tail {
+                seat_past: self.with_hindsight(cx, self.standing.past.clone()),
+                spare_rows: self.damage.spare_rows().map(|(key, it)| (key.clone(), it.clone())).collect(),
+            },
             ..State::default()
         }
     }
