@@ -125,3 +125,5 @@ Read up to 6837b54f. No older test or checker that others changed is looser. The
 - **`stress-05` allowed no call in doubt again, and its known issue was deleted.** Its author saw 8 runs of 8 pass. The reader saw 1 of 5 fail, with three such calls, on cores that builds shared. So the bug is not gone.
 - **The guarantees now say that a node without CPU to spare sheds calls of every kind,** and claims last during a merge. That ends their disagreement with `docs/limits.md`, but in favour of the weaker text.
 - **`refix-67` and `refix-86` are expected failures again,** as they were, since their fixes were undone. The new search `known_issue_changes_add_up_though_their_adds_come_over_many_rounds` became one too, and so can no longer show another miscount in such histories.
+
+**`stale_token` and `token_too_old` may follow a blurred token** (`crates/check/src/list/staleness.rs`). [The old rule forbade a refusal that the API promises](bugs/blurred-token-at-a-lagging-replica.md).

@@ -80,6 +80,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [After a store was emptied, a remove took another tab's add](numbers-collided-after-an-emptied-store.md)
 - [A list's next retirement hid a lost one](next-retirement-hid-a-lost-one.md)
 - [The token of `stale_token` was itself called too old](fresh-token-blurred-its-own-item.md)
+- [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [A token from before an accepted loss took later adds, or waited for ever](token-from-a-lost-history.md)
 - [A token of format 4 needed an edit that its session never read](old-token-needed-an-unread-edit.md)
 - [At an old disk, a repeated add shows beside the `set` that had seen it](repeat-at-an-old-disk-escapes-a-set.md)

@@ -10,7 +10,7 @@ use fixedbitset::FixedBitSet;
 use trellis_api::ErrorCode;
 
 use super::edits::{Edits, Kind};
-use super::staleness::Refused;
+use super::staleness::{Refused, blurred_answers};
 use super::steps::{Step, Steps};
 use super::timeline::Timeline;
 use super::view::{Contents, Judge, Sight, Sources};
@@ -61,6 +61,7 @@ impl Visit<'_> {
 
 struct Walk<'a> {
     timeline: &'a Timeline<'a>,
+    steps: &'a Steps<'a>,
     judge: Judge<'a>,
     /// What each answer's token covers, for as long as a later visit needs it.
     covered: Vec<Option<Knowledge>>,
@@ -88,6 +89,7 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
     };
     let mut walk = Walk {
         timeline,
+        steps,
         judge: Judge::new(timeline, Edits::collect(timeline, run, report), steps, run, report),
         covered: vec![None; timeline.attempts.len()],
         shown_by_repeats: vec![None; timeline.attempts.len()],
@@ -190,6 +192,8 @@ impl<'a> Walk<'a> {
             ErrorCode::StaleToken => (refused.may_be_stale(), "covers all that could change the result"),
             _ => (refused.may_be_too_old(), "lacks too few edits for any to have been summed"),
         };
+        let is_justified = is_justified
+            || blurred_answers(self.timeline, self.steps, index).any(|it| refused.may_depend_on(it));
         report.demand(Promise::ErrorsJustified, is_justified, || {
             let givers = self.timeline.links[index].parents.iter().map(|&at| self.timeline.attempts[at]);
             (format!("`{}`, but the token {why_not}", code.name()), givers.take(3).chain([attempt]))

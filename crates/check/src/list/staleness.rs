@@ -1,9 +1,55 @@
-//! `stale_token` and `token_too_old`: each needs edits that the token lacks.
+//! `stale_token` and `token_too_old`: each needs edits that the token lacks, or of which it cannot tell.
 
-use super::edits::{Edits, Kind};
+use std::collections::BTreeSet;
+
+use super::edits::{Edit, Edits, Kind};
 use super::knowledge::Knowledge;
+use super::steps::Steps;
+use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Attempt, Call};
+use crate::history::{Answer, Attempt, Call, Text, Verdict};
+
+/// A token keeps what `brief` claims have told of so many items.
+const MAX_ITEMS_TOLD: usize = 32;
+
+/// The `brief` claims behind the attempt's token of which that may be *blurred*: it cannot tell which edits they showed.
+/// Those are repeats that were sent behind `shown.`, or any if there are too many to keep. A list ends that.
+pub fn blurred_answers<'a>(
+    timeline: &Timeline<'a>,
+    steps: &Steps,
+    index: usize,
+) -> impl Iterator<Item = &'a Attempt> {
+    let shows_list = |at: usize| match &timeline.attempts[at].answer {
+        Answer::Shown { .. } => true,
+        Answer::Decided { outcome, list: Some(_), .. } => {
+            steps.taken.get(&outcome.position).is_some_and(|step| step.first_hand == Some(at))
+        }
+        _ => false,
+    };
+    let (mut unvisited, mut repeats, mut since_list) = (BTreeSet::from([index]), BTreeSet::new(), Vec::new());
+    while let Some(at) = unvisited.pop_last() {
+        if !shows_list(at) {
+            let link = &timeline.links[at];
+            unvisited.extend(link.givers().chain(link.repeats_shown.iter().copied()));
+            repeats.extend(link.repeats_shown.iter().copied());
+            since_list.push(at);
+        }
+    }
+    let told = BTreeSet::from_iter(since_list.iter().flat_map(|&at| items_told(timeline.attempts[at])));
+    since_list.retain(|at| told.len() > MAX_ITEMS_TOLD || repeats.contains(at));
+    since_list.into_iter().map(|at| timeline.attempts[at]).filter(|it| !items_told(it).is_empty())
+}
+
+/// The items whose quantities a `brief` claim has told.
+fn items_told(attempt: &Attempt) -> Vec<&Text> {
+    let Some(outcome) = attempt.answer.outcome().filter(|_| attempt.brief) else { return Vec::new() };
+    match (&attempt.call, outcome.verdict) {
+        (Call::Claim { item, .. }, Verdict::Won | Verdict::Absent) => vec![item],
+        (Call::ClaimAll { .. }, Verdict::Won) => outcome.quantities.keys().collect(),
+        (Call::ClaimAll { .. }, Verdict::Absent) => outcome.item.iter().collect(),
+        _ => Vec::new(),
+    }
+}
 
 /// An edit that was refused for its token.
 pub struct Refused<'a> {
@@ -27,6 +73,25 @@ impl Refused<'_> {
             self.may_stand(slot).count() > max
                 && self.may_stand(slot).filter(|&at| self.may_be_unseen(at)).count() >= max / 2
         })
+    }
+
+    /// Whether the result may depend on an edit of which that [blurred](blurred_answers) claim cannot tell.
+    /// A replica that lacks such an edit cannot know of which item it is.
+    pub fn may_depend_on(&self, claim: &Attempt) -> bool {
+        let is_in_doubt = |at: usize| {
+            !self.run.precedes(claim.answered_us, self.edits.all[at].sent_us) && self.may_be_unseen(at)
+        };
+        let told = items_told(claim);
+        let is_told = |slot: &usize| self.edits.slots[*slot].key.item.is_some_and(|it| told.contains(&it));
+        let (ours, theirs) = (&self.attempt.route, &claim.route);
+        let may_lag = ours.node != theirs.node
+            || ours.passed_on
+            || theirs.passed_on
+            || self.run.had_failed_disk(self.attempt);
+        let may_lack =
+            |edit: &Edit| may_lag && (edit.copies > 1 || !edit.was_held_for(self.attempt, self.run));
+        self.slots().filter(is_told).any(|slot| self.may_stand(slot).any(is_in_doubt))
+            || self.edits.all.iter().enumerate().any(|(at, edit)| is_in_doubt(at) && may_lack(edit))
     }
 
     /// The edits that the error's token must cover, since its replica had acknowledged them.

@@ -23,6 +23,8 @@ pub struct Link {
     pub parents: SmallVec<[usize; 2]>,
     /// The same for the tokens in an edit's `answered`, which bear only on the token of its answer.
     pub carried: SmallVec<[usize; 2]>,
+    /// The same for the tokens that were sent behind `shown.`. Nothing is demanded on their account.
+    pub repeats_shown: SmallVec<[usize; 2]>,
     /// Every token that was sent came from a recorded answer.
     pub traced: bool,
     /// The last time at which an answer behind its tokens can have told of others' edits.
@@ -60,6 +62,7 @@ impl<'a> Timeline<'a> {
             let parents: SmallVec<[usize; 2]> = tokens().filter_map(giver).collect();
             let carried: SmallVec<_> =
                 attempt.answered_token.split_terminator(',').filter_map(giver).collect();
+            let repeats_shown = tokens().filter_map(|it| giver(it.strip_prefix("shown.")?)).collect();
             let furthest =
                 |givers: &[usize]| givers.iter().map(|&at| links[at].reach).max().unwrap_or_default();
             let floor = furthest(&parents);
@@ -76,7 +79,7 @@ impl<'a> Timeline<'a> {
                 true => parents.iter().chain(&carried).map(told_by).max().unwrap_or(0),
                 false => u64::MAX,
             };
-            links.push(Link { traced, parents, carried, told_us, floor, reach });
+            links.push(Link { traced, parents, carried, repeats_shown, told_us, floor, reach });
             if let Some(token) = attempt.token_given() {
                 own_givers.insert((session, token.as_str()), index);
                 givers.insert(token.as_str(), index);

@@ -54,6 +54,54 @@ fn a_second_copy_makes_a_token_stale_only_once_it_is_sent_and_if_it_is_not_named
 }
 
 #[test]
+fn a_blurred_token_is_refused_only_for_an_edit_of_its_item_or_one_that_the_replica_may_lack() {
+    let claim =
+        |again_at| format!("ann west claim milk #c brief -> ?; ann {again_at} claim milk #c brief -> won 1");
+    let (repeat, eggs) = (claim("east"), "bob east add eggs 1 -> ok");
+    let stale = "ann west remove milk #r token=repeat -> stale_token";
+    let too_old = "ann west remove milk #r only_seen token=repeat -> token_too_old";
+    let tea = "ann west add tea 1 #t token=repeat -> ok";
+    let plain = "ann west remove milk #r -> stale_token";
+    let needless = Some(ErrorsJustified);
+    judge(
+        "ann west add milk 1 #a -> ok",
+        &[
+            (&format!("{eggs}; {repeat}; {stale}"), None),
+            (&format!("{eggs}; {repeat}; {too_old}"), None),
+            (&format!("{eggs}; {repeat}; {tea}; {plain}"), None),
+            (
+                &format!(
+                    "{}; bob west add milk 1 -> ok; ann west claim milk #c brief -> won 1 @1; {too_old}",
+                    claim("west")
+                ),
+                None,
+            ),
+            (&format!("{repeat}; {stale}"), needless),
+            (&format!("{repeat}; {too_old}"), needless),
+            (&format!("{repeat}; {eggs}; {stale}"), needless),
+            (&format!("{eggs}; {repeat}; {plain}"), needless),
+            (&format!("{eggs}; {}; {stale}", claim("west")), needless),
+            (&format!("{eggs}; {}; {stale}", repeat.replace(" brief", "")), needless),
+            (&format!("bob west add eggs 1 -> ok; {repeat}; {stale}"), needless),
+            (&format!("{eggs}; ann east read -> milk=1 eggs=1; {repeat}; {stale}"), needless),
+            (&format!("ann east add eggs 1 #e -> ok; {repeat}; {stale}"), needless),
+            (&format!("bob north add eggs 1 -> ?; {repeat}; {tea}; {plain}"), None),
+            (
+                &format!(
+                    "bob north add eggs 1 -> ?; {repeat}; {tea}; ann west read -> milk=1 tea=1 milk:ann; {plain}"
+                ),
+                needless,
+            ),
+        ],
+    );
+    for (items, broken) in [(32, needless), (33, None)] {
+        let claims =
+            String::from_iter((0..items).map(|it| format!("ann east claim item-{it} brief -> absent\n")));
+        judge(&format!("ann west add milk 1 #a -> ok\n{eggs}\n{claims}"), &[(plain, broken)]);
+    }
+}
+
+#[test]
 fn a_token_is_too_old_only_after_many_edits() {
     for (before, since, broken) in
         [(257, 256, None), (256, 256, Some(ErrorsJustified)), (258, 255, Some(ErrorsJustified))]

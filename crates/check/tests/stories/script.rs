@@ -1,8 +1,9 @@
 //! Histories written as scripts, one attempt to a line, each sent after the one before was answered:
 //!
-//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [brief] [after=ID] [answered[=first]] [token=shown|none] [sync=LEVEL] -> ANSWER… [@POSITION]
+//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [brief] [after=ID] [answered[=first]] [token=shown|none|repeat] [sync=LEVEL] -> ANSWER… [@POSITION]
 //!
-//! A session sends its latest token, or that of its last read, or none. An edit has no id unless one is given. With a
+//! A session sends its latest token, or that of its last read, or none. `repeat` sends its latest, and that again behind `shown.`.
+//! An edit has no id unless one is given. With a
 //! number, which may be 0, the session is the writer. `and` joins the edits of a batch, and `-` is the item of the
 //! list's own fields. A line that starts with `&` overlaps the one before it.
 //! Lists are written `milk=5 milk:ann milk/note/skim round=1`. An outcome takes the next position and a read
@@ -91,6 +92,8 @@ impl Script {
         let answer = self.answer(session, &call, answer.split_whitespace().collect());
         let tokens = if which_token == Some("shown") { &self.shown_tokens } else { &self.tokens };
         let token = tokens.get(session).filter(|_| which_token != Some("none")).cloned().unwrap_or_default();
+        let token =
+            if which_token == Some("repeat") { format!("{token},shown.{token}").into() } else { token };
         let answered_token = answered.and_then(|which| match which {
             "=first" => self.history.attempts.iter().find(|it| it.id == id)?.answer.token(),
             _ => self.tokens.get(session),

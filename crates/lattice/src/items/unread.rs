@@ -62,9 +62,15 @@ impl Items {
         };
         let (counted, saw) = (pile.count(Point::Merged), self.saw_of(terms, item));
         let is_in_doubt = |other: Row| is_spared(pile, rows, &other) && counted.fate(&other) != Fate::Spent;
+        // An edit that is lacking here may be of any item. The binding has the session's own, whatever they are.
+        let lacks_only_own = |Span { origin, after, last }| {
+            let run = own.spans.around(Dot { origin, number: last });
+            run.is_some_and(|it| it.origin == origin && it.after <= after.max(self.seen.merged.get(origin)))
+        };
         let has_doubt = |Dot { origin, number: last }| {
             let span = Span { origin, after: saw.get(origin), last };
-            span.after < last && (self.lacks(terms, span) || pile.within(span).any(is_in_doubt))
+            span.after < last
+                && (self.lacks(terms, span) && !lacks_only_own(span) || pile.within(span).any(is_in_doubt))
         };
         let retired = self.retired.stood_for(own.blurred.retirements());
         match own.blurred.iter().chain(retired).any(has_doubt) {

@@ -93,6 +93,33 @@ fn a_token_with_too_many_gaps_is_refused_only_for_an_item_that_both_may_have_edi
     assert_eq!(west.shown().quantity("milk"), 0);
 }
 
+/// Ann's claim of her milk is repeated at east, which no longer knows the step. Then she removes the milk at west.
+#[test]
+fn a_blurred_token_is_refused_where_others_edits_are_lacking_but_not_for_its_own() {
+    for (bobs_item, has_reached_west, refusal) in [
+        ("eggs", false, Some(Rejected::StaleToken)),
+        ("milk", false, Some(Rejected::StaleToken)),
+        ("milk", true, Some(Rejected::StaleToken)),
+        ("eggs", true, None),
+    ] {
+        let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
+        let bobs = east.plain(add(bobs_item, 5));
+        has_reached_west.then(|| west.apply(&bobs));
+        ann.edit(&mut east, add("milk", 1)).unwrap();
+        ann.token.join(&Token::blurred(&[ItemKey::of(b"milk")], &east.frontier().seen));
+
+        let request = EditRequest { only_seen: false, ..sealed(1, &[REMOVE]) };
+        assert_eq!(west.submit(&request, &ann.token).err(), refusal, "{bobs_item}, {has_reached_west}");
+        if refusal.is_some() {
+            let fresh = west.fresh_token(ann.token.clone(), &request);
+            west.submit(&sealed(1, &[REMOVE]), &fresh).unwrap();
+        }
+        west.merge(&east);
+        let left = ["milk", "eggs"].map(|item| west.shown().quantity(item));
+        assert_eq!(left, [0, if bobs_item == "eggs" { 5 } else { 0 }]);
+    }
+}
+
 #[test]
 fn a_sessions_own_edits_of_a_long_item_are_neither_blurred_nor_summed_away_from_it() {
     let (mut west, mut ann) = in_turn(2000, "eggs");

@@ -1,0 +1,33 @@
+# The checker did not know that a lagging replica refuses a blurred token
+
+Status: the checker is fixed, and so is one needless refusal beside it. Found by `a_hot_list_is_decided_rightly_while_its_leaders_fail` in CI.
+
+**How it showed.** "`stale_token`, but the token covers all that could change the result", for a session's `remove` of an item that only it had added.
+
+**What happened.** The second of its two tokens was a `shown.` one. It decodes to a *blurred* vector: the token has seen some of the item's edits under that vector, and cannot tell which.
+With six cuts of the leader in one run, it came back in two runs of six, both times like this:
+
+1. The session adds its item at south, and sends a `brief` claim there. South is cut off, and says `unknown`.
+2. The majority has taken the claim, and answers its repeat from the record. That node does not know what the step saw, so it [blurs the item](repeat-saw-more-than-it-showed.md).
+3. The `remove` goes to south, which lacks edits under that vector, and says `stale_token`. The library sends it again with the fresh token, and south takes it 3 ms later.
+
+**Why the store is right.** South cannot know that those edits are of other items. If one were an add of this item, the claim may or may not have counted it, and so neither taking nor leaving it would be safe.
+[The API](../../docs/api.md#sessions) says both that such a token cannot tell, and that a replica refuses which lacks others' edits that the token needs and has not seen.
+The checker knew neither, and looked only for an unseen increase of the same item.
+
+**The checker's rule now** (`crates/check/src/list/staleness.rs`). `stale_token` and `token_too_old` are also justified if all of this holds:
+
+- The token may be blurred. Since its last list it has taken in a `brief` claim behind `shown.`, or such claims of over 32 items.
+- Some edit was sent before that claim's answer, and the token has not surely seen it.
+- That edit is of an item which both the claim and the refused edit are about. Or the refusing replica may lack it: another replica answered the claim, and this one had not acknowledged the edit's only copy.
+
+The other ways to a blurred token, such as 256 interrupted runs of a session's edits, justify nothing new. No run has needed that.
+
+**The needless refusal.** Holding the store to that rule showed that it also refused if the replica lacked only the session's own edits. The token's spans name those, so nothing is in doubt.
+It now takes such a removal (`check_blur` in `crates/lattice/src/items/unread.rs`).
+
+**What stays.** By reading: a token has one filter of items for its own edits and for what is blurred. So an `only_seen` removal of another item that the session has edited can get `token_too_old`, if that item has unseen edits under the vector.
+The checker would report that at a replica which lacks nothing. Two filters would change the token's encoding.
+
+**Tests.** `a_blurred_token_is_refused_only_for_an_edit_of_its_item_or_one_that_the_replica_may_lack` for the checker, and `a_blurred_token_is_refused_where_others_edits_are_lacking_but_not_for_its_own` for the store.
+To provoke the history, give `trellis bench scenarios/hot-list.toml` the test's settings, and `faults` that cut `$leader` off for 9 s of every 15.
