@@ -127,3 +127,8 @@ Read up to 6837b54f. No older test or checker that others changed is looser. The
 - **`refix-67` and `refix-86` are expected failures again,** as they were, since their fixes were undone. The new search `known_issue_changes_add_up_though_their_adds_come_over_many_rounds` became one too, and so can no longer show another miscount in such histories.
 
 **`stale_token` and `token_too_old` may follow a blurred token** (`crates/check/src/list/staleness.rs`). [The old rule forbade a refusal that the API promises](bugs/blurred-token-at-a-lagging-replica.md).
+
+## The last collections of the lattice's histories
+
+In format 6 they took place on day 1000, and 32 days apart (`crates/lattice/tests/lattice/world.rs`). That ended every wait, so a row that waited for no reason passed, and it [hid a bug](bugs/mask-missed-the-edit-that-it-awaited.md).
+**Taken back:** the days now leap only in a history with a disk fault, or with an awaited edit that never came to its item.

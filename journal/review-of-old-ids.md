@@ -45,6 +45,6 @@ and what a word may stand for is unchanged. Only one seed tests it, and seeds sh
 - **The oracle's void removals** are as strict as before: it still demands one exact view, and the search demands over 50 voids in 1,000 histories. `docs/api.md` tells the rule only for a `set`.
 - **The last collections on day 1000, and 32 days apart, are weaker.** They end every wait in every history of format 6, so a row that waits for no reason passes.
   With the leap only where an awaited edit never came or a disk was lost, eight of the first 5,000 histories of `rebound_edits` keep garbage, among them 338 and 709.
-  The five that were read have an erase. None keeps an item's name. The cause was not traced.
+  The five that were read have an erase. None keeps an item's name. [The cause](bugs/mask-missed-the-edit-that-it-awaited.md) has since been fixed, and the stricter check is back.
 - **Two pauses and 100 ms for the queue of a capped link** is not as strict as the one pause that the test first had and missed by 2 ms. Where both ends pause it allows
   four pauses, so 4.1 s. The first bound should return, with what misses it mended or listed.

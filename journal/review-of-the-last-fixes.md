@@ -46,6 +46,7 @@ To mask it brings back the vanishing item, and to blank its text leaves the name
 
 A copy is now masked if some mask has seen all that it has, as its first copy's has under the same token. Nothing voids that mask, so it makes no difference if the copy is void.
 The text still stays, until the awaited edit comes, if the copy has seen more than every mask. That is a repeat under a newer token, or an edit that an erased removal had seen without all that it saw.
+[Blanked rows](blanked-rows.md) have since ended that, and replaced this rule.
 
 ## Times that the clocks have shown
 

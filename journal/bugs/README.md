@@ -508,6 +508,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A remove that was repeated under joined tokens took a later add](join-widened-a-repeated-remove.md)
 - [Late copies of erased decreases stalled the nodes](late-copies-rebuilt-an-erased-pile.md)
 - [A late copy kept erased text on every disk](late-copy-kept-erased-text.md)
+- [An erased edit went on waiting for one that had come](mask-missed-the-edit-that-it-awaited.md)
 - [Late heartbeats passed for a lost majority](late-heartbeats-passed-for-no-majority.md)
 - [A leaving node counted damaged peers as copies](leaving-node-counted-damaged-peers.md)
 - [The repeat of a named remove was acknowledged and took nothing](named-remove-was-sealed-blind.md)

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::binding::{NewBinding, Order};
+use super::blanked::is_blanked;
 use super::count::{Context, Fate};
 use super::long::Long;
 use super::pile::Judged;
@@ -154,12 +155,14 @@ impl Verdicts {
     /// `may_see_more` says whether a removal may cover a row that is not agreed.
     pub fn of(cx: Context, rows: &Judged, may_see_more: impl Fn(&Row) -> bool) -> Self {
         let key = |row: &Row| (row.dot, row.part);
+        let is_voidable = |row: &Row| !cx.is_masked || is_blanked(row);
         let void = void_removals(cx, rows.iter().map(|it| &it.0));
         let (void, mut open) =
             (BTreeSet::from_iter(void.into_iter().map(|at| key(&rows[at].0))), BTreeSet::new());
         for copy in rows.chunk_by(|a, b| a.0.dot == b.0.dot) {
             let parts = || copy.iter().map(|it| &it.0).filter(|it| !is_made(it));
-            for row in parts().filter(|it| it.kind.is_removal() && !it.binding.is_empty() && !cx.is_masked) {
+            for row in parts().filter(|it| it.kind.is_removal() && !it.binding.is_empty() && is_voidable(it))
+            {
                 let leaves_any =
                     parts().any(|it| it.kind.can_stand() && row.kind.reaches(row.field, it.field));
                 if leaves_any && !void.contains(&key(row)) && may_see_more(row) {

@@ -258,7 +258,7 @@ impl Items {
                     0
                 };
                 let clock = if held > followed { token.clock } else { 0 };
-                Order { awaited, followed, held, clock, last_day, is_void: false }
+                Order { awaited, followed, held, clock, last_day, ..Order::default() }
             });
         let binding = |own: Option<EditId>| {
             let (names, awaits) =

@@ -355,21 +355,58 @@ fn a_late_copy_of_an_erased_put_loses_its_text_though_it_waits() {
     }
 }
 
-/// Only the repeat has seen the edit that does not come, and that edit might void it.
+fn put(text: &str) -> Edit<'_> {
+    Edit::Put { item: Some("milk"), field: "note", text }
+}
+
+/// Only the repeat has seen the edit that is out of reach, and that edit might void it.
 #[test]
-fn known_issue_an_erased_put_that_is_repeated_under_a_newer_token_keeps_its_text_while_it_waits() {
-    let [mut west, mut east, mut lost] = [1, 2, 3].map(Replica::list_of_format_6);
-    let put = sealed(1, &[Edit::Put { item: Some("milk"), field: "note", text: "secret" }]);
-    send(&mut west, &put).unwrap();
-    lost.plain(add(1));
-    east.submit(&put, &lost.read(Token::default()).unwrap()).unwrap();
+fn an_erased_put_that_is_repeated_under_a_newer_token_loses_its_text_though_it_waits() {
+    let earlier = sealed(1, &[put("secret")]);
+    let cases = [(awaiting(2, put("later")), true), (sealed(2, &[put("later")]), false)];
+    for (later, voids_it) in cases {
+        for (padding, is_erased_again) in [(0, false), (600, false), (0, true)] {
+            let [mut west, mut east, mut away] = [1, 2, 3].map(Replica::list_of_format_6);
+            send(&mut west, &earlier).unwrap();
+            send(&mut away, &later).unwrap();
+            east.submit(&earlier, &away.read(Token::default()).unwrap()).unwrap();
+            erase(&mut west);
+            west.merge(&east);
+            west.take(&west.entry());
+            let has_any = |list: &Replica| {
+                let has = |text: &str| list.bytes().windows(text.len()).any(|it| it == text.as_bytes());
+                ["secret", "note", "milk"].map(has)
+            };
+            assert_eq!(has_any(&west), [false; 3]);
+            // The item's name stays only while another edit needs it.
+            west.plain(add(1));
+            collect_on(&mut west, 0);
+            assert_eq!(has_any(&west), [false, false, true]);
+            west.plain(REMOVE);
+            (0..4).for_each(|_| collect_on(&mut west, 0));
+            assert_eq!(has_any(&west), [false; 3]);
+
+            if is_erased_again {
+                erase(&mut west);
+            }
+            (0..padding).for_each(|_| _ = west.plain(add(1)));
+            west.merge(&away);
+            for _ in 0..4 {
+                let due = (voids_it && !is_erased_again).then_some("later");
+                assert_eq!(west.shown().fields.values().next().map(String::as_str), due);
+                collect_on(&mut west, 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_erased_edit_stops_waiting_once_the_awaited_one_has_come() {
+    let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+    send(&mut west, &awaiting(2, set(9))).unwrap();
     erase(&mut west);
+    send(&mut east, &sealed(1, &[REMOVE])).unwrap();
     west.merge(&east);
-    let has_text_after_collections = |list: &mut Replica| {
-        (0..4).for_each(|_| collect_on(list, 0));
-        list.bytes().windows(6).any(|it| it == b"secret")
-    };
-    assert!(has_text_after_collections(&mut west));
-    west.merge(&lost);
-    assert!(!has_text_after_collections(&mut west));
+    (0..2).for_each(|_| collect_on(&mut west, 0));
+    assert_eq!(west.object.garbage(), Garbage::None);
 }

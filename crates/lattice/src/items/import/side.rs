@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use crate::import::Remembered;
 use crate::items::Items;
+use crate::items::blanked::is_blanked;
 use crate::items::erased::is_mask;
 use crate::items::forgotten::{Forgotten, Memory};
 use crate::items::row::{Age, Row};
@@ -77,8 +78,8 @@ impl<'a> Side<'a> {
     pub fn masks(&self) -> Vec<Row<'a>> {
         let mut masks = Vec::new();
         self.items.piles.visit(self.items.context(), None, |item, pile| {
-            if is_mask(item) {
-                masks.extend(pile.rows());
+            if is_mask(item) || self.items.is_erasing() {
+                masks.extend(pile.rows().filter(|row| is_mask(item) || is_blanked(row)));
             }
         });
         masks
