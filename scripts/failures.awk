@@ -1,9 +1,22 @@
 # Reads a failed step's output, and prints one line for each test that failed, with its reason.
+# Below it come the next lines of a panic's message or a checker's violation, up to an empty one.
 # If it knows none of the lines, it prints the last three.
 
+BEGIN { MAX_CHARS = 400; MAX_DETAILS = 30; MAX_WORD = 80 }
+
+# A long token would push the rest out of the line. Its end tells it from others.
+function shorten(text,    short, word) {
+  while (match(text, /[A-Za-z0-9_-]+/)) {
+    word = substr(text, RSTART, RLENGTH)
+    if (RLENGTH > MAX_WORD && word ~ /[A-Z]/) word = "..." substr(word, RLENGTH - 7)
+    short = short substr(text, 1, RSTART - 1) word
+    text = substr(text, RSTART + RLENGTH)
+  }
+  return substr(short text, 1, MAX_CHARS)
+}
 function tell(reason) {
   gsub(/[ \t]+/, " ", reason)
-  print substr(test (test == "" ? "" : ": ") reason, 1, 300)
+  print shorten(test (test == "" ? "" : ": ") reason)
   told++
   test = state = ""
 }
@@ -15,13 +28,20 @@ function begin(name, kind) {
 
 NF { last[++lines % 3] = $0 }
 
+details && (!NF || /^(note: run with|stack backtrace:|---- )/) { details = 0 }
+details && /^  T[0-9]+ = / { next }
+details { print "    " shorten($0); details--; next }
+
+# trellis check
+state == "" && !told && /^VIOLATED: / { tell($0); details = MAX_DETAILS; next }
+
 # tests/cases/run
 /^FAILED  [^ ]+: / { tell(substr($0, 9)); next }
 
 # cargo test
 /^---- .* stdout ----$/ { begin($2, "rust"); next }
 state == "rust" && /panicked at / { sub(/.*panicked at /, ""); place = $0; state = "panic"; next }
-state == "panic" { tell(place " " $0); next }
+state == "panic" { tell(place " " $0); details = MAX_DETAILS; next }
 state == "rust" && /^(Error: |note: test did not panic)/ { tell($0); next }
 
 # rustc and clippy

@@ -1,7 +1,7 @@
 # How scripts/test runs its steps: phase after phase, lanes side by side, and a lane's steps in turn.
 # The caller sets PHASES, MIN_CORES_FOR_LANES and may_skip.
 
-MAX_REASONS=20
+MAX_REASON_LINES=120
 LOAD_EVERY_S=20
 scratch=$(mktemp -d)
 lanes=()
@@ -55,7 +55,7 @@ run_step() {
     { time "$@" 2>&1; } 2>"$log.cpu" | tee "$log" || verdict=FAILED
   fi
   if [[ $verdict == FAILED ]]; then
-    { echo "$name"; awk -f scripts/failures.awk "$log" | head -n $MAX_REASONS | sed 's/^/  /'; } >>"$scratch/failures"
+    { echo "$name"; awk -f scripts/failures.awk "$log" | head -n $MAX_REASON_LINES | sed 's/^/  /'; } >>"$scratch/failures"
   fi
   read -r user system < <(tail -n 1 "$log.cpu")
   printf '%-7s %5d s from %4d, %5d s of CPU  %s\n' $verdict $((SECONDS - began)) $began $((user + system)) "$name" |

@@ -9,6 +9,8 @@ use crate::Promise;
 use crate::history::{Answer, Attempt, Text};
 
 const VIOLATIONS_KEPT_FOR_EACH_PROMISE: usize = 5;
+/// A longer token gets a short name in a proof, and is spelt out after it.
+const MAX_INLINE_TOKEN: usize = 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Report {
@@ -216,6 +218,7 @@ fn write_counts(
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "VIOLATED: {}\n  {}", self.promise.statement(), self.what)?;
+        let mut names = TokenNames::default();
         for attempt in &self.proof {
             let Attempt { route, list, id, token, call, answer, .. } = attempt;
             let seconds = |us: u64| format!("{}.{:06}", us / 1_000_000, us % 1_000_000);
@@ -228,15 +231,44 @@ impl fmt::Display for Violation {
             let labelled = |label: &str, text: &str| {
                 if text.is_empty() { String::new() } else { format!(" {label}={text}") }
             };
+            let (token, answered) = (names.shorten(token), names.shorten(&attempt.answered_token));
             let manner = numbered.unwrap_or_default()
                 + only_seen
                 + if attempt.id_was_made { " without an id," } else { "" }
                 + &labelled("after", &attempt.after.join(","))
-                + &labelled("answered", &attempt.answered_token);
+                + &labelled("answered", &answered);
             writeln!(f, "      sent {}{manner} id={id} token={token}", json(call)?)?;
-            writeln!(f, "      got  {}{}", json(answer)?, labelled("token", &attempt.fresh_token))?;
+            let mut got = json(answer)?;
+            if let Some(given) = answer.token() {
+                got = got.replacen(given.as_str(), &names.shorten(given), 1);
+            }
+            writeln!(f, "      got  {got}{}", labelled("token", &names.shorten(&attempt.fresh_token)))?;
         }
-        Ok(())
+        names.tokens.iter().zip(1..).try_for_each(|(token, number)| writeln!(f, "  T{number} = {token}"))
+    }
+}
+
+/// Calls long tokens T1, T2 and so on, so that a reader can tell which answer gave the token that a call sent.
+#[derive(Default)]
+struct TokenNames<'a> {
+    tokens: Vec<&'a str>,
+}
+
+impl<'a> TokenNames<'a> {
+    /// Takes one token, or several joined by commas.
+    fn shorten(&mut self, joined: &'a str) -> String {
+        Vec::from_iter(joined.split(',').map(|token| self.name(token))).join(",")
+    }
+
+    fn name(&mut self, token: &'a str) -> String {
+        if token.len() <= MAX_INLINE_TOKEN {
+            return token.into();
+        }
+        let index = self.tokens.iter().position(|known| *known == token).unwrap_or_else(|| {
+            self.tokens.push(token);
+            self.tokens.len() - 1
+        });
+        format!("T{}", index + 1)
     }
 }
 

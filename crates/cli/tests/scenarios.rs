@@ -26,14 +26,35 @@ fn run_with(flags: &[&str], scenario: &str, duration_s: u32, settings: &[&str]) 
     command.arg("bench").arg(format!("{}/../../scenarios/{scenario}.toml", env!("CARGO_MANIFEST_DIR")));
     command.args(SMALL.split(' ')).args(flags).args(["--duration", &duration_s.to_string()]);
     command.args(["history_sample = 1.0"].iter().chain(settings).flat_map(|line| ["--set", line]));
+    let folder = tempfile::tempdir().unwrap();
+    command.arg("--dir").arg(folder.path().join("cluster"));
+    command.arg("--history").arg(folder.path().join("history.jsonl.zst"));
     let output = command.stdin(Stdio::null()).output().unwrap();
     let told = String::from_utf8_lossy(&output.stderr);
-    let mut report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{told}"));
-    assert!(output.status.success() && report["violations"] == 0, "{}\n{told}", report["violation_examples"]);
+    let mut report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    if !output.status.success() || report["violations"] != 0 {
+        let (status, kept) = (output.status, folder.keep());
+        let objections = objections(&report, &told);
+        panic!("{status}, {objections}\n\nThe history and logs are in {}\n{told}", kept.display());
+    }
     assert!(report["history"]["attempts"].as_u64() > Some(1000), "{}", report["history"]);
     assert_eq!(report["history"]["coverage"]["lists_without_final_reads"], 0);
     report["timeline"].take();
     report
+}
+
+/// Why a run failed, without an empty line: `scripts/failures.awk` repeats that much.
+fn objections(report: &Value, told: &str) -> String {
+    let Some(examples) = report["violation_examples"].as_array() else {
+        let lines = Vec::from_iter(told.lines().filter(|line| !line.is_empty()));
+        return format!("no report\n{}", lines[lines.len().saturating_sub(10)..].join("\n"));
+    };
+    let (count, stalled) = (&report["violations"], &report["collection_stalled"]);
+    let mut text = format!("violations: {count}, collection_stalled: {stalled}");
+    for line in examples.iter().filter_map(Value::as_str).flat_map(str::lines).filter(|it| !it.is_empty()) {
+        text += &format!("\n{line}");
+    }
+    text
 }
 
 #[track_caller]

@@ -34,6 +34,17 @@ fn a_violation_is_shown_by_the_few_attempts_that_prove_it() {
 }
 
 #[test]
+fn a_proof_names_long_tokens_and_spells_them_out_last() {
+    let mut report = check(&script::history("ann west add milk 5 -> ok\nann east claim milk -> absent"));
+    let (violation, given, other) = (&mut report.violations[0], "g".repeat(900), "o".repeat(900));
+    violation.proof[0].answer = trellis_check::history::Answer::Edited { token: given.as_str().into() };
+    violation.proof[1].token = format!("{other},{given},short").into();
+    let text = violation.to_string();
+    let proof = text.strip_suffix(&format!("  T1 = {given}\n  T2 = {other}\n")).expect(&text);
+    assert!(proof.contains(r#"{"token":"T1"}"#) && proof.contains(" token=T2,T1,short\n"), "{proof}");
+}
+
+#[test]
 fn uncertain_clocks_excuse_real_time_but_not_tokens() {
     for (claimant, passes) in [("bob", true), ("ann", false)] {
         let mut history =
