@@ -7,6 +7,7 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 
 Each says what is left, and whether a fix for that has been tried.
 
+- [A void remove leaves the fields that it had seen](void-remove-leaves-fields.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](busy-lists-fill-memory.md)
 - [Lost edits were reported where none was lost](false-alarm-of-lost-edits.md)

@@ -410,3 +410,13 @@ fn an_erased_edit_stops_waiting_once_the_awaited_one_has_come() {
     (0..2).for_each(|_| collect_on(&mut west, 0));
     assert_eq!(west.object.garbage(), Garbage::None);
 }
+
+/// The later `set` voids the whole `remove`, though it replaces only the quantity. Seed 71164 of `rebound_edits` has this.
+#[test]
+fn known_issue_a_void_remove_leaves_the_fields_that_it_had_seen() {
+    let mut west = Replica::list_of_format_6(1);
+    west.plain(put("old"));
+    send(&mut west, &awaiting(2, set(3))).unwrap();
+    send(&mut west, &sealed(1, &[REMOVE, set(2)])).unwrap();
+    assert_eq!((west.shown().quantity("milk"), west.shown().fields.len()), (3, 1));
+}
