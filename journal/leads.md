@@ -89,3 +89,8 @@ The story was meant to show [the audit's `no_majority`](audits.md), and did not.
 
 **Seen:** in seed 325 `--with old-disks` on `1948302f`, the only failure of 400, one replica still had a hole in its store 17 s after two nodes were vouched for. Four nodes had crashed at once, and several disks were harmed.
 Every shard ordered, and reported lost edits that nobody accepted. It was not traced. Its trace is the same without [the fix for gaps](bugs/one-peers-word-filled-a-gap.md) and [that for outrun answers](bugs/answer-was-outrun-by-its-own-life.md).
+
+## A probe whose id stayed expired
+
+**Seen:** in seed 75 `--with holes,total-loss,rot,early-acceptance` on `c06be69c`, the only failure of 1,000, the claim that probes for order after an accepted loss got `id_expired` until its time ran out.
+Its last attempts all had one id. It was not traced. Its trace is the same without [spare rows](spare-rows.md).
