@@ -159,6 +159,36 @@ class Conformance(Apps, Outages, Rehearsals):
         self.assertEqual(list(ends := won["list"]["claim_ends"]), ["milk"])
         self.assertAlmostEqual(ends["milk"], int(won["outcome"]["stamp"][:16], 16) // 1000 + 3_600_000, delta=1000)
 
+    def test_a_holder_extends_or_confirms_all_its_claims_or_none(self):
+        ann = self.open("west")
+        ann.add("milk", 2), ann.add("tea", 1)
+        first = ann.claim_all(["milk", "tea"], "ann", for_s=600)["list"]["claim_ends"]
+        for told, item in (ann.keep("milk", "bob"), "milk"), (ann.keep_all(["milk", "jam"], "ann"), "jam"):
+            self.assertEqual((told["outcome"]["verdict"], told["outcome"]["item"], told["list"]["claim_ends"]), ("not_held", item, first))
+        extended = ann.keep_all(["tea", "milk"], "ann", for_s=3600)
+        self.assertEqual(extended["outcome"]["verdict"], "kept")
+        self.assertGreater(extended["list"]["claim_ends"]["milk"], first["milk"] + 2_900_000)
+        self.assertEqual(list(ann.keep("milk", "ann")["list"]["claim_ends"]), ["tea"])
+        ann.keep("tea", "ann", for_s=1)
+        eventually("one claim has ended", lambda: ann.read()["list"]["claims"] == {"milk": "ann"})
+
+    def test_a_checkout_buys_only_what_it_expects(self):
+        ann, items = self.open("west"), {"milk": 1, "__proto__": 12}
+        ann.add("milk", 1), ann.add("__proto__", 12)
+        for expect in {}, {"milk": 1}, items | {"milk": 2}, items | {"tea": 1}:
+            told = ann.checkout("ann", 0, expect=expect)
+            self.assertEqual((told["outcome"]["verdict"], told["list"]["items"], told["list"]["round"]), ("changed", items, 0))
+        self.assertEqual(ann.checkout("ann", 1, expect={})["outcome"]["verdict"], "lost")
+        with self.refused("invalid"):
+            ann.checkout("ann", 0, expect={"milk": 0})
+        self.assertEqual(ann.checkout("ann", 0, expect=items)["outcome"]["receipt"]["items"], items)
+
+    def test_an_exact_take_gets_all_or_nothing(self):
+        stock = self.open("west", kind="counter")
+        stock.add(3)
+        outcomes = [stock.take(amount, exact=True)["outcome"] for amount in (4, 3)]
+        self.assertEqual([(it["taken"], it["left"]) for it in outcomes], [(0, 3), (3, 0)])
+
     def test_a_receipt_is_found_by_its_round(self):
         ann = self.open("west")
         ann.add("milk", 2)

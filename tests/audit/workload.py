@@ -265,12 +265,16 @@ class Shop:
                     await session.order("claim", items=self.random.sample(items, min(3, len(items))), shopper=session.writer)
                 elif draw < 0.7:
                     await self.claim(session, item)
+                elif draw < 0.76 and not self.is_before_format_6:
+                    held, shopper = self.random.choice([*view["claims"].items(), (item, session.writer)])
+                    await session.order("keep", items=list(dict.fromkeys([held, self.random.choice([held, item])])), shopper=shopper)
                 elif draw < 0.88:
                     await session.order(
                         "release", **dict(zip(("item", "shopper"), self.random.choice([*view["claims"].items(), (item, session.writer)])))
                     )
                 else:
-                    await session.order("checkout", shopper=session.writer, round=view["round"])
+                    condition = {"expect": view["items"]} if draw > 0.96 and not self.is_before_format_6 else {}
+                    await session.order("checkout", shopper=session.writer, round=view["round"], **condition)
             elif draw < 0.36:
                 await session.read()
             elif draw < 0.37:
@@ -441,8 +445,9 @@ class Shop:
         """Claims that expire. The list has one item, so a position that no request took can only be the end of its claim."""
         session, item = Session(self, f"lease-{self.client.unique()}"), f"t{self.client.unique()}"
         await session.edit("add", {"item": item, "quantity": 1})
-        async for _ in session.steps(15, 30, 1):
-            await session.order("claim", item=item, shopper=self.client.unique(), for_s=self.random.randint(1, 3))
+        async for draw in session.steps(15, 30, 1):
+            holder = session.view()["claims"].get(item) if draw < 0.2 and not self.is_before_format_6 else None
+            await session.order("keep" if holder else "claim", item=item, shopper=holder or self.client.unique(), for_s=self.random.randint(1, 3))
 
     async def count(self):
         session = Session(self, f"counter-{self.skewed(12)}")
@@ -450,7 +455,8 @@ class Shop:
             if draw < 0.2:
                 await session.read()
             elif draw < 0.35:
-                await session.order("take", amount=self.random.randint(1, 4 * 10**6))
+                condition = {"exact": True} if draw < 0.25 and not self.is_before_format_6 else {}
+                await session.order("take", amount=self.random.randint(1, 4 * 10**6), **condition)
             elif draw < 0.37:
                 await session.order("reset")
             else:

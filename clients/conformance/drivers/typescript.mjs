@@ -61,6 +61,7 @@ async function perform(number, { op, args, options, ...order }) {
     default: {
       // JSON cannot carry these.
       const values = args.map((arg) => arg?.number === undefined ? arg : Number(arg.number));
+      if (options.expect) options.expect = new Map(Object.entries(options.expect));
       if (Object.keys(options).length > 0) values.push({ ...options, onlySeen: options.only_seen, forSeconds: options.for_s });
       return session.subject[op.replace(/_(.)/g, (_, letter) => letter.toUpperCase())](...values);
     }

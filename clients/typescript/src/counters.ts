@@ -36,9 +36,9 @@ export class Counter extends Subject {
     return this.seal({ op: "add", amount }, options);
   }
 
-  /** Takes this much, or what there is if that is less. */
-  take(amount: number, options: OrderOptions = {}): Promise<CounterDecided> {
-    return this.#order("take", { amount }, options);
+  /** Takes this much, or what there is if that is less. With `exact` it then takes nothing. */
+  take(amount: number, options: OrderOptions & { exact?: boolean } = {}): Promise<CounterDecided> {
+    return this.#order("take", { amount, exact: options.exact || undefined }, options);
   }
 
   /** Takes away all that it sees. Additions that it does not see count afterwards. */

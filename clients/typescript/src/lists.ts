@@ -12,6 +12,8 @@ import { Subject, type Edited, type EditOptions, type OrderOptions, type Prepare
 type ListOrderOptions = OrderOptions & { brief?: boolean };
 /** With `forSeconds`, up to a week, the claim ends by itself. */
 type ClaimOptions = ListOrderOptions & { forSeconds?: number };
+/** With `expect`, it wins only if the list's items are just those. Otherwise it is `changed`, and nothing is bought. */
+type CheckoutOptions = ListOrderOptions & { expect?: ReadonlyMap<string, number> };
 
 /**
  * One shopper's view of one list. It never goes back in time, whichever node answers.
@@ -69,13 +71,24 @@ export class Session extends Subject {
     return this.#order("claim", { items: Array.isArray(items) ? [...items] : items, shopper, ...lasting(options) }, options);
   }
 
+  /** Confirms a claim that the shopper holds, so that it no longer ends by itself. With `forSeconds` it gets a new end. */
+  keep(item: string, shopper: string, options: ClaimOptions = {}): Promise<Decided> {
+    return this.#order("keep", { item, shopper, ...lasting(options) }, options);
+  }
+
+  /** The same for up to 100 items. If one is not held, the outcome has that `item`, and nothing changes. */
+  keepAll(items: readonly string[], shopper: string, options: ClaimOptions = {}): Promise<Decided> {
+    return this.#order("keep", { items: Array.isArray(items) ? [...items] : items, shopper, ...lasting(options) }, options);
+  }
+
   release(item: string, shopper: string, options: ListOrderOptions = {}): Promise<Decided> {
     return this.#order("release", { item, shopper }, options);
   }
 
   /** Buys all that is on the list, if `round` is still the current one. */
-  checkout(shopper: string, round: number, options: ListOrderOptions = {}): Promise<Decided> {
-    return this.#order("checkout", { shopper, round }, options);
+  checkout(shopper: string, round: number, options: CheckoutOptions = {}): Promise<Decided> {
+    const expect = options.expect instanceof Map ? Object.fromEntries(options.expect) : options.expect;
+    return this.#order("checkout", { shopper, round, expect }, options);
   }
 
   /**

@@ -1,6 +1,6 @@
 // What the edits of a list and the answers about it hold.
 
-export type Verdict = "won" | "lost" | "absent" | "released" | "not_held" | "erased";
+export type Verdict = "won" | "lost" | "absent" | "released" | "not_held" | "erased" | "changed" | "kept";
 
 /** Without an item, a field is the list's own. */
 export type Edit =

@@ -84,6 +84,7 @@ fn each_planted_mistake_breaks_its_promise() {
         (Mistake::CheckoutTakesListFields, Promise::EditsSurvive),
         (Mistake::ResendForgetsWhatWasRead, Promise::ReadsCoverToken),
         (Mistake::RepeatHeardAll, Promise::ClaimsSeeSynced),
+        (Mistake::CheckoutIgnoresExpect, Promise::OneWinner),
         (Mistake::FailedClaimKeepsSome, Promise::OutcomesNeverChange),
         (Mistake::ReceiptNamesAnother, Promise::OutcomesNeverChange),
         (Mistake::OnlyLastReceiptIsKept, Promise::ErrorsJustified),

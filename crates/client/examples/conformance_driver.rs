@@ -240,6 +240,8 @@ async fn on_list(session: &Session, order: &Value) -> Result<Value, Error> {
             let checkout = session.receipt(order["args"][0].as_u64().unwrap()).await?;
             return Ok(json!({"shopper": checkout.shopper, "outcome": checkout.outcome.map(outcome)}));
         }
+        "keep" => session.keep(first, text(second)),
+        "keep_all" => session.keep_all(order["args"][0].as_array().unwrap().iter().map(text), text(second)),
         "erase" => session.erase(),
         "release" => session.release(first, text(second)),
         "checkout" => session.checkout(first, number.unsigned_abs()),
@@ -248,6 +250,14 @@ async fn on_list(session: &Session, order: &Value) -> Result<Value, Error> {
     let operation = if order["options"]["brief"] == true { operation.brief() } else { operation };
     let operation = match order["options"]["for_s"].as_u64() {
         Some(seconds) => operation.for_seconds(seconds as u32),
+        None => operation,
+    };
+    let item = |(name, quantity): (&String, &Value)| trellis_client::api::Item {
+        name: name.clone(),
+        quantity: quantity.as_i64().unwrap(),
+    };
+    let operation = match order["options"]["expect"].as_object() {
+        Some(items) => operation.expecting(items.iter().map(item)),
         None => operation,
     };
     let Decided { id, outcome: step, unheard, list: after, .. } =
@@ -294,6 +304,7 @@ async fn on_counter(counter: &Counter, order: &Value) -> Result<Value, Error> {
             return Ok(json!({"counter": {"value": state.value, "position": state.position}}));
         }
         "outcome" => return Ok(taking(counter.outcome(text(&order["args"][0])).await?.outcome.unwrap())),
+        "take" if order["options"]["exact"] == true => counter.take(amount).exact(),
         "take" => counter.take(amount),
         "reset" => counter.reset(),
         other => panic!("a counter has no {other}"),

@@ -119,13 +119,14 @@ macro_rules! with_request {
             $request => $with_id,
             Call::Claim($request) => $with_id,
             Call::Release($request) => $with_id,
-            Call::Checkout($request) => $with_id,
+            Call::Keep($request) => $with_id,
+            Call::Checkout($request) | Call::CheckoutExpecting($request) => $with_id,
             Call::Erase($request) => $with_id,
             Call::Outcome($request) => $with_id,
             Call::Read($read) => $without_id,
             Call::Receipt($read) => $without_id,
             Call::CounterAdd($request) => $with_id,
-            Call::CounterTake($request) => $with_id,
+            Call::CounterTake($request) | Call::CounterTakeExactly($request) => $with_id,
             Call::CounterReset($request) => $with_id,
             Call::CounterOutcome($request) => $with_id,
             Call::CounterRead($read) => $without_id,
@@ -142,13 +143,14 @@ impl CallExt for Call {
             edit => &edit.list,
             Call::Claim(request) => &request.list,
             Call::Release(request) => &request.list,
-            Call::Checkout(request) => &request.list,
+            Call::Keep(request) => &request.list,
+            Call::Checkout(request) | Call::CheckoutExpecting(request) => &request.list,
             Call::Erase(request) => &request.list,
             Call::Outcome(request) => &request.list,
             Call::Read(request) => &request.list,
             Call::Receipt(request) => &request.list,
             Call::CounterAdd(request) => &request.counter,
-            Call::CounterTake(request) => &request.counter,
+            Call::CounterTake(request) | Call::CounterTakeExactly(request) => &request.counter,
             Call::CounterReset(request) => &request.counter,
             Call::CounterOutcome(request) => &request.counter,
             Call::CounterRead(request) => &request.counter,
@@ -204,13 +206,21 @@ pub(crate) fn fits(call: &Call, answer: &Answer) -> bool {
         Answer::Error(_) => true,
         Answer::Edited(edited) => call.is_edit() && is_own(&edited.id),
         Answer::Decided(decided) => {
-            matches!(call, Call::Claim(_) | Call::Release(_) | Call::Checkout(_) | Call::Erase(_))
-                && is_own(&decided.id)
+            matches!(
+                call,
+                Call::Claim(_)
+                    | Call::Release(_)
+                    | Call::Keep(_)
+                    | Call::Checkout(_)
+                    | Call::CheckoutExpecting(_)
+                    | Call::Erase(_)
+            ) && is_own(&decided.id)
         }
         Answer::Shown(_) => matches!(call, Call::Read(_)),
         Answer::Recorded(_) => matches!(call, Call::Outcome(_) | Call::Receipt(_)),
         Answer::CounterDecided(decided) => {
-            matches!(call, Call::CounterTake(_) | Call::CounterReset(_)) && is_own(&decided.id)
+            matches!(call, Call::CounterTake(_) | Call::CounterTakeExactly(_) | Call::CounterReset(_))
+                && is_own(&decided.id)
         }
         Answer::CounterShown(_) => matches!(call, Call::CounterRead(_)),
         Answer::CounterRecorded(_) => matches!(call, Call::CounterOutcome(_)),

@@ -7,7 +7,8 @@ use std::time::Instant;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{
-    CounterDecided, CounterRecorded, CounterShown, Decided, Edited, ErrorCode, Recorded, Shown,
+    CheckoutRequest, CounterDecided, CounterRecorded, CounterShown, CounterTakeRequest, Decided, Edited,
+    ErrorCode, Expected, Item, Recorded, Shown,
 };
 
 use crate::clock::parse_id;
@@ -136,10 +137,21 @@ impl Operation<Edited> {
 }
 
 impl Operation<Decided> {
-    /// Makes a claim end by itself after so many seconds, up to a week.
+    /// Makes a claim, or the claims of a keep, end by themselves after so many seconds, up to a week.
     pub fn for_seconds(mut self, seconds: u32) -> Self {
-        if let Call::Claim(request) = &mut self.call {
-            request.for_s = Some(seconds);
+        match &mut self.call {
+            Call::Claim(request) => request.for_s = Some(seconds),
+            Call::Keep(request) => request.for_s = Some(seconds),
+            _ => {}
+        }
+        self
+    }
+
+    /// Lets a checkout win only if the list has just these items. Otherwise it is `changed`, and nothing is bought.
+    pub fn expecting(mut self, items: impl IntoIterator<Item = Item>) -> Self {
+        if let Call::Checkout(request) | Call::CheckoutExpecting(request) = self.call {
+            let expect = Some(Expected { items: items.into_iter().collect() });
+            self.call = Call::CheckoutExpecting(CheckoutRequest { expect, ..request });
         }
         self
     }
@@ -152,7 +164,8 @@ impl Operation<Decided> {
         match &mut self.call {
             Call::Claim(request) => request.set_sync(sync),
             Call::Release(request) => request.set_sync(sync),
-            Call::Checkout(request) => request.set_sync(sync),
+            Call::Keep(request) => request.set_sync(sync),
+            Call::Checkout(request) | Call::CheckoutExpecting(request) => request.set_sync(sync),
             Call::Erase(request) => request.set_sync(sync),
             _ => {}
         }
@@ -166,7 +179,8 @@ impl Operation<Decided> {
         match &mut self.call {
             Call::Claim(request) => request.brief = true,
             Call::Release(request) => request.brief = true,
-            Call::Checkout(request) => request.brief = true,
+            Call::Keep(request) => request.brief = true,
+            Call::Checkout(request) | Call::CheckoutExpecting(request) => request.brief = true,
             Call::Erase(request) => request.brief = true,
             _ => {}
         }
@@ -175,11 +189,19 @@ impl Operation<Decided> {
 }
 
 impl Operation<CounterDecided> {
+    /// Makes a take get the whole amount, or nothing.
+    pub fn exact(mut self) -> Self {
+        if let Call::CounterTake(request) = self.call {
+            self.call = Call::CounterTakeExactly(CounterTakeRequest { exact: true, ..request });
+        }
+        self
+    }
+
     // `Operation<Decided>::sync` says what each level gains, and when to use it. None was measured on counters.
     /// Whose additions it must see, beyond the session's own.
     pub fn sync(mut self, sync: trellis_api::Sync) -> Self {
         match &mut self.call {
-            Call::CounterTake(request) => request.set_sync(sync),
+            Call::CounterTake(request) | Call::CounterTakeExactly(request) => request.set_sync(sync),
             Call::CounterReset(request) => request.set_sync(sync),
             _ => {}
         }

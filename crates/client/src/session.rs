@@ -7,7 +7,7 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{
     BatchEdit, BatchRequest, CheckoutRequest, ClaimRequest, CounterJoinRequest, Decided, Edited,
-    EraseRequest, ErrorCode, JoinRequest, OutcomeRequest, ReadRequest, ReceiptRequest, Recorded,
+    EraseRequest, ErrorCode, JoinRequest, KeepRequest, OutcomeRequest, ReadRequest, ReceiptRequest, Recorded,
     ReleaseRequest, Shown,
 };
 
@@ -153,6 +153,22 @@ impl Session {
         let (list, items, shopper) =
             (self.list(), items.into_iter().map(Into::into).collect(), shopper.into());
         Operation::new(self, Call::Claim(ClaimRequest { list, items, shopper, ..Default::default() }))
+    }
+
+    /// Confirms a claim that the shopper holds, so that it no longer ends by itself. With [`Operation::for_seconds`] it gets a new end.
+    pub fn keep(&self, item: impl Into<String>, shopper: impl Into<String>) -> Operation<Decided> {
+        self.keep_all([item], shopper)
+    }
+
+    /// The same for up to 100 items. If one is not held, the outcome has that `item`, and nothing changes.
+    pub fn keep_all(
+        &self,
+        items: impl IntoIterator<Item: Into<String>>,
+        shopper: impl Into<String>,
+    ) -> Operation<Decided> {
+        let (list, items, shopper) =
+            (self.list(), items.into_iter().map(Into::into).collect(), shopper.into());
+        Operation::new(self, Call::Keep(KeepRequest { list, items, shopper, ..Default::default() }))
     }
 
     pub fn release(&self, item: impl Into<String>, shopper: impl Into<String>) -> Operation<Decided> {

@@ -6,6 +6,7 @@
 use crate::edited::{Edited, Ordered};
 use crate::import::{Kinship, Lacked};
 use crate::items::{Items, Kind, Part, Parts};
+use crate::list::InDoubt;
 use crate::wire::{Put, Reader};
 use crate::{EditBytes, MAX_AMOUNT, Malformed, Point};
 
@@ -52,7 +53,8 @@ impl Ordered for Taken {
                 self.0 = 0;
                 value
             }
-            Operation::Take(wanted) => {
+            Operation::TakeExactly(wanted) if wanted > value.max(0).unsigned_abs() => 0,
+            Operation::Take(wanted) | Operation::TakeExactly(wanted) => {
                 let taken = i64::try_from(wanted).unwrap_or(i64::MAX).min(value.max(0));
                 self.0 = self.0.saturating_add(taken);
                 taken
@@ -61,6 +63,23 @@ impl Ordered for Taken {
         outcome.put_signed(taken);
         outcome.put_signed(value - taken);
         Ok(())
+    }
+
+    /// The value lacks a lost step, so it cannot say whether an exact take was granted. One that may have been takes what it can.
+    fn restore_step(
+        &mut self,
+        items: &mut Items,
+        operation: &[u8],
+        outcome: Option<&[u8]>,
+        _: &mut InDoubt,
+    ) -> Result<(), Malformed> {
+        let operation = match Operation::decode(operation)? {
+            Operation::TakeExactly(wanted) => Operation::Take(
+                outcome.map(Outcome::decode).transpose()?.map_or(wanted, |it| it.taken.unsigned_abs()),
+            ),
+            other => other,
+        };
+        self.step(items, &operation.encode(), &mut Vec::new())
     }
 
     fn lacked_of(own: &Counter, other: &Counter, kinship: &Kinship) -> Lacked {
@@ -96,6 +115,8 @@ pub enum Operation {
     Reset,
     /// Takes this much, or what there is if that is less.
     Take(u64),
+    /// Takes this much, or nothing if there is less.
+    TakeExactly(u64),
 }
 
 impl Operation {
@@ -103,8 +124,8 @@ impl Operation {
         let mut bytes = Vec::new();
         match self {
             Self::Reset => bytes.put_byte(0),
-            Self::Take(amount) => {
-                bytes.put_byte(1);
+            Self::Take(amount) | Self::TakeExactly(amount) => {
+                bytes.put_byte(if self == Self::Take(amount) { 1 } else { 2 });
                 bytes.put_number(amount);
             }
         }
@@ -116,6 +137,7 @@ impl Operation {
         let operation = match reader.byte()? {
             0 => Self::Reset,
             1 => Self::Take(reader.number()?),
+            2 => Self::TakeExactly(reader.number()?),
             _ => return Err(Malformed),
         };
         reader.finish().map(|()| operation)
@@ -147,5 +169,21 @@ impl View {
         let mut reader = Reader(bytes);
         let view = Self { value: reader.signed()? };
         reader.finish().map(|()| view)
+    }
+}
+
+#[test]
+fn an_exact_take_is_all_or_nothing_and_is_restored_as_it_was_told() {
+    let (three_left, items) = (Taken(-3), &mut Items::default());
+    let (mut counter, mut outcomes) = (three_left.clone(), [Vec::new(), Vec::new()]);
+    for (wanted, outcome) in [4, 3].into_iter().zip(&mut outcomes) {
+        counter.step(items, &Operation::TakeExactly(wanted).encode(), outcome).unwrap();
+    }
+    let [nothing, all] = outcomes.each_ref().map(|it| Outcome::decode(it).unwrap());
+    assert_eq!([nothing, all], [Outcome { taken: 0, left: 3 }, Outcome { taken: 3, left: 0 }]);
+    for (wanted, outcome, left) in [(2, Some(&outcomes[0][..]), 3), (4, None, 0)] {
+        let (mut counter, take) = (three_left.clone(), Operation::TakeExactly(wanted).encode());
+        counter.restore_step(items, &take, outcome, &mut InDoubt::default()).unwrap();
+        assert_eq!(counter.value(items, Point::Agreed), left);
     }
 }

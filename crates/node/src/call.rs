@@ -1,11 +1,14 @@
 //! From a client's request to a call on the core. Every rule of what is `invalid` is here, for every way in.
 
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_api::{BatchEdit, ClaimRequest, Error, Op, Sync, request};
+use trellis_api::{BatchEdit, CheckoutRequest, ClaimRequest, Error, KeepRequest, Op, Sync, request};
 use trellis_lattice::list::{
-    self, Edit, MAX_BATCH, MAX_CLAIM_SECONDS, MAX_CLAIMED, MAX_TEXT, Names, Operation,
+    self, Edit, ItemsDigest, MAX_BATCH, MAX_CLAIM_SECONDS, MAX_CLAIMED, MAX_TEXT, Names, Operation,
 };
 use trellis_lattice::{EditRequest, Key, MAX_AMOUNT, Token, Writer, counter};
 use trellis_mesh::NodeId;
@@ -141,10 +144,7 @@ impl Call {
     /// The round that it checks out. That has one receipt at most.
     pub fn checkout_round(&self) -> Option<u64> {
         let Action::Order { operation, .. } = &self.action else { return None };
-        match (self.key.kind(), Operation::decode(operation)) {
-            (Some(list::KIND), Ok(Operation::Checkout { round, .. })) => Some(round),
-            _ => None,
-        }
+        Operation::decode(operation).ok().filter(|_| self.key.kind() == Some(list::KIND))?.checkout_round()
     }
 
     pub fn is_for_feed(&self) -> bool {
@@ -227,10 +227,13 @@ impl Rules<'_> {
                     self.order(&release.id, operation.encode(), release.sync, release.brief)?,
                 )
             }
-            Checkout(out) => {
-                let operation =
-                    Operation::Checkout { shopper: name("shopper", &out.shopper)?, round: out.round };
-                (&out.list, &out.token, self.order(&out.id, operation.encode(), out.sync, out.brief)?)
+            Keep(it) => {
+                self.check_format_6(true, "keep")?;
+                (&it.list, &it.token, self.order(&it.id, keep(it)?, it.sync, it.brief)?)
+            }
+            Checkout(it) | CheckoutExpecting(it) => {
+                self.check_format_6(it.expect.is_some(), "expect")?;
+                (&it.list, &it.token, self.order(&it.id, checkout(it)?, it.sync, it.brief)?)
             }
             Erase(it) => {
                 (&it.list, &it.token, self.order(&it.id, Operation::Erase.encode(), it.sync, it.brief)?)
@@ -248,8 +251,11 @@ impl Rules<'_> {
                 let key = Key::new(counter::KIND, name("counter", &add.counter)?);
                 return self.edit(key, envelope!(add, false, &[] as &[&str], false), edit.encode());
             }
-            CounterTake(take) => {
-                let operation = counter::Operation::Take(amount("amount", take.amount, 1)?.unsigned_abs());
+            CounterTake(take) | CounterTakeExactly(take) => {
+                self.check_format_6(take.exact, "exact")?;
+                let kind =
+                    if take.exact { counter::Operation::TakeExactly } else { counter::Operation::Take };
+                let operation = kind(amount("amount", take.amount, 1)?.unsigned_abs());
                 let action = self.order(&take.id, operation.encode(), take.sync, true)?;
                 return on_counter(&take.counter, &take.token, action);
             }
@@ -284,11 +290,7 @@ impl Rules<'_> {
         edit: EditBytes,
     ) -> Result<Unopened<'a>, Error> {
         let Envelope { id, token, writer, number, only_seen, after, await_after, answered } = envelope;
-        if await_after && self.format < trellis_format::FORMAT_6 {
-            return Err(invalid(
-                "`await_after` needs format 6; leave it out, or have an operator run `trellis finalise`",
-            ));
-        }
+        self.check_format_6(await_after, "await_after")?;
         if after.len() > MAX_AFTER {
             return Err(invalid(format!("give `after` at most {MAX_AFTER} ids, not {}", after.len())));
         }
@@ -313,6 +315,17 @@ impl Rules<'_> {
             answered: answered.transpose().map_err(|bad| bad_token("token in `answered`", bad))?,
         };
         Ok(Unopened::new(key, token, Action::Edit(request)))
+    }
+
+    /// Until then, some replica may run a build that would decide otherwise.
+    #[inline]
+    fn check_format_6(&self, is_used: bool, what: &str) -> Result<(), Error> {
+        if is_used && self.format < trellis_format::FORMAT_6 {
+            return Err(invalid(format!(
+                "`{what}` needs format 6; leave it out, or have an operator run `trellis finalise`"
+            )));
+        }
+        Ok(())
     }
 
     fn order(&self, id: &str, operation: Vec<u8>, sync: i32, brief: bool) -> Result<Action, Error> {
@@ -345,13 +358,48 @@ fn on_counter<'a>(counter: &str, token: &'a str, action: Action) -> Result<Unope
 }
 
 fn claim(ClaimRequest { item, items, shopper, for_s, .. }: &ClaimRequest) -> Result<Vec<u8>, Error> {
-    if let Some(seconds) = for_s.filter(|it| !(1..=MAX_CLAIM_SECONDS).contains(it)) {
-        return Err(invalid(format!("`for_s` must be from 1 to {MAX_CLAIM_SECONDS}, not {seconds}")));
-    }
-    let for_s = for_s.and_then(std::num::NonZero::new);
+    let for_s = seconds(*for_s)?;
     if items.is_empty() {
         return Ok(Operation::Claim { item: name("item", item)?, shopper: name("shopper", shopper)?, for_s }
             .encode());
+    }
+    let buffer = &mut Vec::new();
+    Ok(Operation::ClaimAll { items: names(item, items, buffer)?, shopper: name("shopper", shopper)?, for_s }
+        .encode())
+}
+
+fn keep(KeepRequest { item, items, shopper, for_s, .. }: &KeepRequest) -> Result<Vec<u8>, Error> {
+    let (for_s, buffer) = (seconds(*for_s)?, &mut Vec::new());
+    Ok(Operation::Keep { items: names(item, items, buffer)?, shopper: name("shopper", shopper)?, for_s }
+        .encode())
+}
+
+fn checkout(request: &CheckoutRequest) -> Result<Vec<u8>, Error> {
+    let (shopper, round) = (name("shopper", &request.shopper)?, request.round);
+    let Some(expect) = &request.expect else { return Ok(Operation::Checkout { shopper, round }.encode()) };
+    let mut items = BTreeMap::new();
+    for item in &expect.items {
+        // Adds may sum to more than one of them can have, so no quantity is too large.
+        if item.quantity < 1 || items.insert(name("item", &item.name)?, item.quantity).is_some() {
+            return Err(invalid(
+                "give `expect` the list's `items`: each name once, with a quantity of 1 or more",
+            ));
+        }
+    }
+    Ok(Operation::CheckoutExpecting { shopper, round, items: ItemsDigest::of(items) }.encode())
+}
+
+fn seconds(for_s: Option<u32>) -> Result<Option<NonZeroU32>, Error> {
+    if let Some(seconds) = for_s.filter(|it| !(1..=MAX_CLAIM_SECONDS).contains(it)) {
+        return Err(invalid(format!("`for_s` must be from 1 to {MAX_CLAIM_SECONDS}, not {seconds}")));
+    }
+    Ok(for_s.and_then(NonZeroU32::new))
+}
+
+/// The `item` of a request, or else its `items`.
+fn names<'a>(item: &str, items: &[String], buffer: &'a mut Vec<u8>) -> Result<Names<'a>, Error> {
+    if items.is_empty() {
+        return Ok(Names::pack(&[name("item", item)?], buffer));
     }
     if !item.is_empty() || items.len() > MAX_CLAIMED {
         return Err(item_or_items());
@@ -362,16 +410,11 @@ fn claim(ClaimRequest { item, items, shopper, for_s, .. }: &ClaimRequest) -> Res
             return Err(invalid(format!("items[{index}] repeats an earlier one; name each item once")));
         }
     }
-    Ok(Operation::ClaimAll {
-        items: Names::pack(items, &mut Vec::new()),
-        shopper: name("shopper", shopper)?,
-        for_s,
-    }
-    .encode())
+    Ok(Names::pack(items, buffer))
 }
 
 pub fn item_or_items() -> Error {
-    invalid(format!("give a claim either an `item`, or 1 to {MAX_CLAIMED} `items`"))
+    invalid(format!("give either an `item`, or 1 to {MAX_CLAIMED} `items`"))
 }
 
 /// Reads the edits of a batch. An error says which of them it is about.
@@ -494,7 +537,7 @@ fn amount(field: &str, amount: i64, least: i64) -> Result<i64, Error> {
 
 #[cfg(test)]
 mod tests {
-    use trellis_api::{AddRequest, ChangeRequest, ErrorCode};
+    use trellis_api::{AddRequest, ChangeRequest, CounterTakeRequest, ErrorCode};
 
     use super::*;
 
@@ -562,8 +605,23 @@ mod tests {
     }
 
     #[test]
-    fn await_after_is_invalid_before_format_6() {
+    fn what_needs_format_6_is_invalid_before() {
+        use request::Call::{Checkout, CounterTake, Keep};
         assert_eq!(add(|add| add.await_after = true).err(), Some(ErrorCode::Invalid));
+        let (name, expect) = (|| String::from("a"), Some(Default::default()));
+        for request in [
+            Keep(KeepRequest { list: name(), item: name(), shopper: name(), ..Default::default() }),
+            Checkout(CheckoutRequest { list: name(), shopper: name(), expect, ..Default::default() }),
+            CounterTake(CounterTakeRequest { counter: name(), amount: 1, exact: true, ..Default::default() }),
+        ] {
+            let seal = &Seal::new(&[1; 16], &Default::default());
+            assert!(
+                Rules { seal, now_unix_millis: NOW, format: trellis_format::FORMAT_6 }
+                    .check(&request)
+                    .is_ok()
+            );
+            assert_eq!(check(request).err(), Some(ErrorCode::Invalid));
+        }
     }
 
     #[test]

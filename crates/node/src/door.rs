@@ -295,7 +295,7 @@ fn tag_of_call(request: &[u8]) -> Option<u64> {
 /// Goes by the number of the call's field, and reads nothing of the call.
 fn is_ordered(mut request: &[u8]) -> bool {
     const TAG: u32 = 1;
-    const ORDERED_CALLS: [u32; 6] = [6, 7, 8, 12, 13, 22];
+    const ORDERED_CALLS: [u32; 9] = [6, 7, 8, 12, 13, 22, 23, 24, 25];
     loop {
         match decode_key(&mut request) {
             Ok((TAG, _)) if decode_varint(&mut request).is_ok() => {}
@@ -341,6 +341,7 @@ fn ordered_calls_are_known_unread() {
         [of(Claim), of(Release), of(Checkout), of(CounterTake), of(CounterReset), of(Erase)],
         [[true; 2]; 6]
     );
+    assert_eq!([of(Keep), of(CheckoutExpecting), of(CounterTakeExactly)], [[true; 2]; 3]);
     assert_eq!([of(Add), of(Remove), of(Read), of(Outcome), of(CounterAdd), of(Batch)], [[false; 2]; 6]);
     assert!(!is_ordered(&[]) && !is_ordered(&[8]));
 }

@@ -183,8 +183,9 @@ pub fn judge(grant: Option<&Grant>, key: &Key, action: &Action, now_unix_millis:
     } else if let Some(shopper) = grant.shopper()
         && acts_as_another(key, action, shopper)
     {
-        let message =
-            format!("the credential claims, releases and checks out only as {shopper:?}, and cannot erase");
+        let message = format!(
+            "the credential claims, keeps, releases and checks out only as {shopper:?}, and cannot erase"
+        );
         Err(Error::new(ErrorCode::Forbidden, message))
     } else {
         Ok(())
@@ -193,14 +194,10 @@ pub fn judge(grant: Option<&Grant>, key: &Key, action: &Action, now_unix_millis:
 
 /// An ordered operation on a list that names no shopper at all is none of one shopper's business.
 fn acts_as_another(key: &Key, action: &Action, own: &str) -> bool {
-    use Operation::{Checkout, Claim, ClaimAll, Release};
     let (Some(list::KIND), Action::Order { operation, .. }) = (key.kind(), action) else {
         return false;
     };
-    !matches!(
-        Operation::decode(operation),
-        Ok(Claim { shopper, .. } | ClaimAll { shopper, .. } | Release { shopper, .. } | Checkout { shopper, .. }) if shopper == own
-    )
+    Operation::decode(operation).ok().and_then(Operation::shopper) != Some(own)
 }
 
 fn unauthenticated(message: &str) -> Error {

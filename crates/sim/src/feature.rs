@@ -60,6 +60,8 @@ pub enum Feature {
     OddRequests,
     /// As `Upgrade`, which outranks it, but the cluster begins in format 5.
     UpgradeFrom5,
+    /// Sessions keep claims, check out only what they expect, and take exact amounts, unless the cluster begins in an old format.
+    Sales,
 }
 
 impl Feature {
@@ -99,6 +101,7 @@ impl Feature {
             Self::Upgrade => 0.08,
             Self::OddRequests => 0.1,
             Self::UpgradeFrom5 => 0.1,
+            Self::Sales => 0.1,
         }
     }
 
@@ -108,9 +111,12 @@ impl Feature {
         let is_on = |feature: &Self| {
             // One more throw would give every seed that once found a bug another run.
             let dice = match feature {
-                Self::Datagrams | Self::Apps | Self::Upgrade | Self::OddRequests | Self::UpgradeFrom5 => {
-                    &mut aside
-                }
+                Self::Datagrams
+                | Self::Apps
+                | Self::Upgrade
+                | Self::OddRequests
+                | Self::UpgradeFrom5
+                | Self::Sales => &mut aside,
                 _ => &mut *dice,
             };
             (dice.fraction() < feature.share()) | forced.contains(feature)

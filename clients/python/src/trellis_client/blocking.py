@@ -2,7 +2,7 @@
 
 import functools
 import sys
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Mapping
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from .background import run, start
@@ -22,7 +22,7 @@ S = TypeVar("S", bound=Subject)
 
 def _consumed(argument: object) -> object:
     """A lazy iterable must run on its caller's thread. On the loop's it would hold up every call, or wait for itself."""
-    if isinstance(argument, dict):
+    if isinstance(argument, Mapping):
         return {name: _consumed(value) for name, value in argument.items()}
     return argument if isinstance(argument, str | bytes) or not isinstance(argument, Iterable) else list(map(_consumed, argument))
 
@@ -97,6 +97,8 @@ class Session(_Subject[AsyncSession]):
     prepare = _on_the_loop(AsyncSession.prepare)
     claim = _awaited(AsyncSession.claim)
     claim_all = _awaited(AsyncSession.claim_all)
+    keep = _awaited(AsyncSession.keep)
+    keep_all = _awaited(AsyncSession.keep_all)
     release = _awaited(AsyncSession.release)
     checkout = _awaited(AsyncSession.checkout)
     erase = _awaited(AsyncSession.erase)

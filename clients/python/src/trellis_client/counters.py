@@ -50,9 +50,9 @@ class AsyncCounter(Subject):
         return self._prepare({"op": "add", "amount": amount}, id, writer)
 
     # `claim` in lists.py says what each `sync` gains, and when to use it. None was measured on counters.
-    async def take(self, amount: int, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
-        """Takes this much, or what there is if that is less."""
-        return await self._order("take", id, amount=amount, sync=sync)
+    async def take(self, amount: int, *, exact: bool = False, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
+        """Takes this much, or what there is if that is less. With `exact` it then takes nothing."""
+        return await self._order("take", id, amount=amount, sync=sync, **({"exact": True} if exact else {}))
 
     async def reset(self, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
         """Takes away all that it sees. Additions that it does not see count afterwards."""

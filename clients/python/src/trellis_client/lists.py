@@ -1,6 +1,6 @@
 """The operations on a shopping list."""
 
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Iterable, Mapping
 from contextlib import closing
 from functools import partial
 
@@ -56,7 +56,7 @@ class AsyncSession(Subject):
         """
         return self._prepare(one_or_batch(edit), id, writer)
 
-    # Here and in `release` and `checkout`:
+    # Here and in `keep`, `release` and `checkout`:
     # `sync`: "session" cut a claim's p50 from 127-159 ms to 98-148, but can miss others' edits; use it where those do
     # not matter (journal/one-round-trip.md). "all" misses none (wait not measured), but fails while a region is away;
     # use it where a refusal is the lesser harm (journal/succession.md).
@@ -92,16 +92,54 @@ class AsyncSession(Subject):
         names = [items] if isinstance(items, str) else list(items)
         return await self._order("claim", id, items=names, shopper=shopper, for_s=for_s, sync=sync, brief=brief)
 
+    async def keep(
+        self,
+        item: str,
+        shopper: str,
+        *,
+        for_s: int | None = None,
+        id: str | None = None,
+        sync: Sync = "reachable",
+        brief: bool = False,
+    ) -> Decided:
+        """Confirms a claim that the shopper holds, so that it no longer ends by itself. With `for_s` it gets a new end."""
+        return await self._order("keep", id, item=item, shopper=shopper, for_s=for_s, sync=sync, brief=brief)
+
+    async def keep_all(
+        self,
+        items: Iterable[str],
+        shopper: str,
+        *,
+        for_s: int | None = None,
+        id: str | None = None,
+        sync: Sync = "reachable",
+        brief: bool = False,
+    ) -> Decided:
+        """The same for up to 100 items. If one is not held, the outcome has that `item`, and nothing changes."""
+        names = [items] if isinstance(items, str) else list(items)
+        return await self._order("keep", id, items=names, shopper=shopper, for_s=for_s, sync=sync, brief=brief)
+
     async def release(
         self, item: str, shopper: str, *, id: str | None = None, sync: Sync = "reachable", brief: bool = False
     ) -> Decided:
         return await self._order("release", id, item=item, shopper=shopper, sync=sync, brief=brief)
 
     async def checkout(
-        self, shopper: str, round: int, *, id: str | None = None, sync: Sync = "reachable", brief: bool = False
+        self,
+        shopper: str,
+        round: int,
+        *,
+        expect: Mapping[str, int] | None = None,
+        id: str | None = None,
+        sync: Sync = "reachable",
+        brief: bool = False,
     ) -> Decided:
-        """Buys all that is on the list, if `round` is still the current one."""
-        return await self._order("checkout", id, shopper=shopper, round=round, sync=sync, brief=brief)
+        """Buys all that is on the list, if `round` is still the current one.
+
+        With `expect`, only if the list's items are just those. Otherwise the verdict is `changed`, and nothing is bought.
+        """
+        condition = {} if expect is None else {"expect": dict(expect)}
+        return await self._order("checkout", id, shopper=shopper, round=round, sync=sync, brief=brief, **condition)
 
     async def erase(self, *, id: str | None = None, sync: Sync = "reachable") -> Decided:
         """Takes away all the items, fields, claims and receipts that it sees, and opens the next round.

@@ -6,7 +6,7 @@ from typing import Literal
 
 from .wire import Json
 
-Verdict = Literal["won", "lost", "absent", "released", "not_held", "erased"]
+Verdict = Literal["won", "lost", "absent", "released", "not_held", "erased", "changed", "kept"]
 
 
 @dataclass(frozen=True)
@@ -48,7 +48,7 @@ class Outcome:
     quantities: dict[str, int] | None = None
     """Of a claim of several items that was won."""
     item: str | None = None
-    """Of one that was not: the first item in the way."""
+    """Of one that was not: the first item in the way. Of a keep: the first that is not held."""
 
 
 @dataclass(frozen=True)

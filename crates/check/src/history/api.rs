@@ -47,9 +47,24 @@ impl Attempt {
                 let call = Call::Release { item, shopper, sync: release.sync().into() };
                 (&release.list, release.id.as_str(), &release.token, call)
             }
-            ApiCall::Checkout(checkout) => {
+            ApiCall::Keep(keep) => {
+                let items = match &keep.items[..] {
+                    [] => vec![text(&keep.item)],
+                    items => items.iter().filter(|_| keep.item.is_empty()).map(Text::from).collect(),
+                };
+                let call = Call::Keep {
+                    items,
+                    shopper: text(&keep.shopper),
+                    for_s: keep.for_s,
+                    sync: keep.sync().into(),
+                };
+                (&keep.list, keep.id.as_str(), &keep.token, call)
+            }
+            ApiCall::Checkout(checkout) | ApiCall::CheckoutExpecting(checkout) => {
+                let item = |it: &api::Item| (text(&it.name), it.quantity);
+                let expect = checkout.expect.as_ref().map(|it| it.items.iter().map(item).collect());
                 let (shopper, sync) = (text(&checkout.shopper), checkout.sync().into());
-                let call = Call::Checkout { shopper, round: checkout.round, sync };
+                let call = Call::Checkout { shopper, round: checkout.round, expect, sync };
                 (&checkout.list, checkout.id.as_str(), &checkout.token, call)
             }
             ApiCall::Erase(erase) => {
@@ -65,6 +80,7 @@ impl Attempt {
         let brief = matches!(
             request,
             ApiCall::Claim(api::ClaimRequest { brief: true, .. })
+                | ApiCall::Keep(api::KeepRequest { brief: true, .. })
                 | ApiCall::Release(api::ReleaseRequest { brief: true, .. })
         );
         Self { id: text(id), token: text(token), brief, ..Self::new(route, sent_us, text(list), call) }
@@ -163,6 +179,8 @@ fn outcome(outcome: Option<&api::Outcome>) -> Result<Box<Outcome>, Flaw> {
         api::Verdict::Released => Verdict::Released,
         api::Verdict::NotHeld => Verdict::NotHeld,
         api::Verdict::Erased => Verdict::Erased,
+        api::Verdict::Changed => Verdict::Changed,
+        api::Verdict::Kept => Verdict::Kept,
     };
     let receipt =
         outcome.receipt.as_ref().map(|it| contents(&it.items, &it.claims, &it.fields, &it.item_fields));

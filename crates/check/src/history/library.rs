@@ -13,14 +13,16 @@
 //! | `remove` | item | `id` | `{"id"}` |
 //! | `put`, `unset` | item or null, field, and a put's text | `id` | `{"id"}` |
 //! | `batch` | a list of edits, as over HTTP | `id` | `{"id"}` |
-//! | `claim`, `release` | item, shopper | `id`, `sync` | `{"id", "outcome", "unheard", "list"}` |
-//! | `checkout` | shopper, round | `id`, `sync` | the same |
+//! | `claim`, `keep`, `release` | item, shopper | `id`, `sync`, `for_s` | `{"id", "outcome", "unheard", "list"}` |
+//! | `checkout` | shopper, round | `id`, `sync`, `expect` | the same |
 //! | `read`, `watch` | | `ordered` | `{"list", "unheard", "unverified"}` |
 //! | `outcome` | id | | the outcome |
 //! | `forget` | | | anything |
 //!
 //! In place of an `answer`, the `result` may be `{"refused": CODE}`, `{"unknown": ID}` or `{"not_found": ID}`.
 //! There are no tokens. A session owes all that it had been answered by `sent_us`, since it last forgot.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -59,6 +61,7 @@ enum Op {
     Unset,
     Batch,
     Claim,
+    Keep,
     Release,
     Checkout,
     Read,
@@ -73,6 +76,10 @@ struct Options {
     id: Option<Text>,
     sync: Option<SyncLevel>,
     ordered: Option<bool>,
+    #[serde(skip_serializing_if = "is_default")]
+    for_s: Option<u32>,
+    #[serde(skip_serializing_if = "is_default")]
+    expect: Option<BTreeMap<Text, i64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,7 +112,7 @@ impl LibraryCall {
         let text = |at: usize| Text::from(self.args.get(at).and_then(Value::as_str).unwrap_or_default());
         let number = self.args.get(1).map_or(1, |number| number.as_i64().unwrap_or(i64::MAX));
         let owner = self.args.first().and_then(Value::as_str).map(Text::from);
-        let sync = self.options.sync.unwrap_or_default();
+        let (sync, for_s) = (self.options.sync.unwrap_or_default(), self.options.for_s);
         let call = match self.op {
             Op::Add => Call::Add { item: text(0), quantity: number },
             Op::Change => Call::Change { item: text(0), by: number },
@@ -116,9 +123,15 @@ impl LibraryCall {
             Op::Batch => Call::Batch(
                 self.args.first().and_then(Value::as_array).into_iter().flatten().map(part).collect(),
             ),
-            Op::Claim => Call::Claim { item: text(0), shopper: text(1), for_s: None, sync },
+            Op::Claim => Call::Claim { item: text(0), shopper: text(1), for_s, sync },
+            Op::Keep => Call::Keep { items: vec![text(0)], shopper: text(1), for_s, sync },
             Op::Release => Call::Release { item: text(0), shopper: text(1), sync },
-            Op::Checkout => Call::Checkout { shopper: text(0), round: number.unsigned_abs(), sync },
+            Op::Checkout => Call::Checkout {
+                shopper: text(0),
+                round: number.unsigned_abs(),
+                expect: self.options.expect.clone(),
+                sync,
+            },
             Op::Read if self.options.ordered == Some(true) => Call::OrderedRead,
             Op::Read | Op::Watch => Call::Read,
             Op::Outcome => Call::GetOutcome,

@@ -57,9 +57,18 @@ pub enum Call {
         shopper: Text,
         sync: SyncLevel,
     },
+    Keep {
+        items: Vec<Text>,
+        shopper: Text,
+        #[serde(default, skip_serializing_if = "is_default")]
+        for_s: Option<u32>,
+        sync: SyncLevel,
+    },
     Checkout {
         shopper: Text,
         round: u64,
+        #[serde(default, skip_serializing_if = "is_default")]
+        expect: Option<BTreeMap<Text, i64>>,
         sync: SyncLevel,
     },
     Erase {
@@ -88,6 +97,7 @@ impl Call {
             Self::Claim { .. } => "claim",
             Self::ClaimAll { .. } => "claim_all",
             Self::Release { .. } => "release",
+            Self::Keep { .. } => "keep",
             Self::Checkout { .. } => "checkout",
             Self::Erase { .. } => "erase",
             Self::Read => "read",
@@ -115,19 +125,22 @@ impl Call {
             Self::Claim { sync, .. }
             | Self::ClaimAll { sync, .. }
             | Self::Release { sync, .. }
+            | Self::Keep { sync, .. }
             | Self::Checkout { sync, .. }
             | Self::Erase { sync } => Some(*sync),
             _ => None,
         }
     }
 
-    /// The items, the shopper and the seconds of a claim that expires.
+    /// The items, the shopper and the seconds of a claim or keep that expires.
     pub fn timed_claim(&self) -> Option<(&[Text], &Text, u32)> {
         match self {
             Self::Claim { item, shopper, for_s, .. } => {
                 Some((std::slice::from_ref(item), shopper, (*for_s)?))
             }
-            Self::ClaimAll { items, shopper, for_s, .. } => Some((items, shopper, (*for_s)?)),
+            Self::ClaimAll { items, shopper, for_s, .. } | Self::Keep { items, shopper, for_s, .. } => {
+                Some((items, shopper, (*for_s)?))
+            }
             _ => None,
         }
     }
@@ -142,12 +155,16 @@ impl Call {
                 Self::Release { item: its_item, shopper: its_shopper, .. },
             ) => item == its_item && shopper == its_shopper,
             (
-                Self::Checkout { shopper, round, .. },
-                Self::Checkout { shopper: its_shopper, round: its_round, .. },
-            ) => shopper == its_shopper && round == its_round,
+                Self::Checkout { shopper, round, expect, .. },
+                Self::Checkout { shopper: its_shopper, round: its_round, expect: its_expect, .. },
+            ) => shopper == its_shopper && round == its_round && expect == its_expect,
             (
                 Self::ClaimAll { items, shopper, .. },
                 Self::ClaimAll { items: its_items, shopper: its_shopper, .. },
+            )
+            | (
+                Self::Keep { items, shopper, .. },
+                Self::Keep { items: its_items, shopper: its_shopper, .. },
             ) => items == its_items && shopper == its_shopper,
             (Self::Erase { .. }, Self::Erase { .. }) => true,
             _ => self == other,
@@ -321,6 +338,8 @@ pub enum Verdict {
     Released,
     NotHeld,
     Erased,
+    Changed,
+    Kept,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -80,7 +80,10 @@ fn is_valid_call(call: &Call) -> bool {
                 let is_part = |it: &Call| it.is_edit() && !matches!(it, Call::Batch(_)) && is_valid_call(it);
                 (1..=MAX_BATCH).contains(&parts.len()) && parts.iter().all(is_part)
             }
-            Call::ClaimAll { items, shopper, .. } => {
+            Call::Checkout { shopper, expect: Some(items), .. } => {
+                is_name(shopper) && items.iter().all(|(item, quantity)| is_name(item) && *quantity > 0)
+            }
+            Call::ClaimAll { items, shopper, .. } | Call::Keep { items, shopper, .. } => {
                 let is_new_name = |(at, item): (usize, &Text)| is_name(item) && !items[..at].contains(item);
                 is_name(shopper)
                     && (1..=MAX_CLAIMED).contains(&items.len())
@@ -145,6 +148,7 @@ fn outcome_fits(call: &Call, outcome: &Outcome) -> bool {
         }
         (Call::ClaimAll { items, .. }, Verdict::Lost) => holder.is_some() && blames_one_of(items),
         (Call::ClaimAll { items, .. }, Verdict::Absent) => holder.is_none() && blames_one_of(items),
+        (Call::Keep { items, .. }, Verdict::NotHeld) => blames_one_of(items),
         _ if item.is_some() || !quantities.is_empty() => false,
         (Call::Claim { shopper, .. }, Verdict::Won) => {
             holder.as_ref() == Some(shopper) && *quantity > Some(0)
@@ -153,6 +157,9 @@ fn outcome_fits(call: &Call, outcome: &Outcome) -> bool {
         (Call::Claim { .. }, Verdict::Absent) => true,
         (Call::Release { .. }, Verdict::Released | Verdict::NotHeld) => true,
         (Call::Checkout { .. }, Verdict::Won | Verdict::Lost) => true,
+        (Call::Keep { .. }, Verdict::Kept) | (Call::Checkout { expect: Some(_), .. }, Verdict::Changed) => {
+            true
+        }
         (Call::Erase { .. }, Verdict::Erased) => true,
         _ => false,
     };

@@ -121,7 +121,7 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
         if let Some(step) = page.step {
             ledger.take(step, witness, report);
             if let Some(claim) = TimedClaim::of(step.call, &witness.id, step.sent_us)
-                .filter(|_| step.outcome.verdict == Verdict::Won)
+                .filter(|_| matches!(step.outcome.verdict, Verdict::Won | Verdict::Kept))
             {
                 ledger.timed.extend(claim.items.iter().map(|item| (item, (claim, witness))));
             }
@@ -134,10 +134,12 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
             });
             ledger.compare(&list.claims, attempt, report);
             for (item, (claim, won)) in ledger.timed.iter().filter(|_| attempt.is_final) {
-                // Its shopper may have won the item anew.
+                // Its shopper may have won the item anew, or kept it.
                 let is_in_doubt = in_doubt.iter().any(|it| match &it.call {
                     Call::Claim { item: named, shopper, .. } => named == *item && shopper == claim.shopper,
-                    Call::ClaimAll { items, shopper, .. } => items.contains(item) && shopper == claim.shopper,
+                    Call::ClaimAll { items, shopper, .. } | Call::Keep { items, shopper, .. } => {
+                        items.contains(item) && shopper == claim.shopper
+                    }
                     _ => false,
                 });
                 report.demand(
@@ -163,6 +165,10 @@ fn check_list_after(step: &Step, timeline: &Timeline, report: &mut Report) {
                 && quantities.iter().all(|(item, quantity)| list.items.get(item) == Some(quantity))
                 && (verdict != Verdict::Absent || item.iter().all(|item| !list.items.contains_key(item)))
         }
+        (Call::Keep { items, for_s, .. }, Verdict::Kept) => {
+            items.iter().all(|item| list.claim_ends.contains_key(item) == for_s.is_some())
+        }
+        (Call::Checkout { expect, .. }, Verdict::Changed) => expect.as_ref() != Some(&list.items),
         (Call::Checkout { .. }, Verdict::Won) => {
             let keeps_fields = step.outcome.receipt.as_ref().is_none_or(|it| it.fields == list.fields);
             list.items.is_empty() && list.item_fields.is_empty() && keeps_fields
@@ -177,7 +183,7 @@ fn check_list_after(step: &Step, timeline: &Timeline, report: &mut Report) {
     });
 }
 
-/// Those that a claim of several found free and on the list: all before the one that it failed on.
+/// Those that a claim of several found free and on the list, or a keep found held: all before the one that it failed on.
 fn claimable<'a>(items: &'a [Text], outcome: &'a Outcome) -> impl Iterator<Item = &'a Text> {
     items.iter().take_while(|item| outcome.item.as_ref() != Some(item))
 }
@@ -290,22 +296,37 @@ impl<'a> Ledger<'a> {
             }
             (Call::Release { item, shopper, .. }, Verdict::Released) => (item, Some(shopper), None),
             (Call::Release { item, shopper, .. }, Verdict::NotHeld) => {
-                let by_no_one_else =
-                    self.holders.get(item).is_some_and(|holders| holders[..] == [Some(shopper)]);
-                return report.demand(Promise::OneWinner, !by_no_one_else, || {
-                    (format!("{shopper} did hold {item}"), self.proof(item, answer))
-                });
+                return self.demand_not_held(item, shopper, answer, report);
             }
-            (Call::Checkout { round, .. }, verdict) => {
+            (Call::Keep { items, shopper, .. }, verdict) => {
+                for item in claimable(items, outcome) {
+                    self.pass(item, Some(shopper), Some(shopper), answer, report);
+                    if verdict == Verdict::Kept {
+                        self.timed.remove(item);
+                    }
+                }
+                return outcome
+                    .item
+                    .iter()
+                    .for_each(|item| self.demand_not_held(item, shopper, answer, report));
+            }
+            (Call::Checkout { round, expect, .. }, verdict) => {
                 let won = verdict == Verdict::Won;
-                report.demand(Promise::OneWinner, won == (*round == self.round), || {
-                    (
-                        format!("the current round was {}", self.round),
-                        self.opened_by.into_iter().chain([answer]),
-                    )
-                });
+                report.demand(
+                    Promise::OneWinner,
+                    (verdict != Verdict::Lost) == (*round == self.round),
+                    || {
+                        (
+                            format!("the current round was {}", self.round),
+                            self.opened_by.into_iter().chain([answer]),
+                        )
+                    },
+                );
                 if let Some(receipt) = &outcome.receipt {
                     self.compare(&receipt.claims, answer, report);
+                    report.demand(Promise::OneWinner, expect.iter().all(|it| *it == receipt.items), || {
+                        ("it bought other items than it expected", [answer])
+                    });
                 }
                 if won {
                     self.open(self.round.saturating_add(1), answer);
@@ -316,6 +337,13 @@ impl<'a> Ledger<'a> {
             _ => return,
         };
         self.pass(item, before, after, answer, report);
+    }
+
+    fn demand_not_held(&self, item: &Text, shopper: &Text, answer: &'a Attempt, report: &mut Report) {
+        let by_no_one_else = self.holders.get(item).is_some_and(|holders| holders[..] == [Some(shopper)]);
+        report.demand(Promise::OneWinner, !by_no_one_else, || {
+            (format!("{shopper} did hold {item}"), self.proof(item, answer))
+        });
     }
 
     fn pass(

@@ -21,10 +21,11 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
     }
     for (_, attempt) in timeline.iter() {
         let Answer::Bought { shopper, outcome, .. } = &attempt.answer else { continue };
-        let checkout =
-            Call::Checkout { shopper: shopper.clone(), round: outcome.round, sync: Default::default() };
+        let items = outcome.receipt.as_ref().map(|it| &it.items);
         let may_have_won = |it: &&Attempt| {
-            it.call.is_same_request(&checkout) && !run.precedes(attempt.answered_us, it.sent_us)
+            matches!(&it.call, Call::Checkout { shopper: buyer, round, expect, .. }
+                if buyer == shopper && *round == outcome.round && (expect.is_none() || expect.as_ref() == items))
+                && !run.precedes(attempt.answered_us, it.sent_us)
         };
         if !by_round.contains_key(&outcome.round) {
             let has_cause =

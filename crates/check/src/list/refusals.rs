@@ -96,7 +96,11 @@ impl<'a> Causes<'a> {
         };
         let edits = Vec::from_iter(self.timeline.iter().filter(is_sent));
         let is_asked = |part: &&Call| match &asker.call {
-            Call::Claim { .. } | Call::ClaimAll { .. } | Call::Release { .. } if !asker.brief => true,
+            Call::Claim { .. } | Call::ClaimAll { .. } | Call::Keep { .. } | Call::Release { .. }
+                if !asker.brief =>
+            {
+                true
+            }
             Call::Claim { item, .. } => part.item() == Some(item),
             Call::ClaimAll { items, .. } => items.iter().any(|item| part.item() == Some(item)),
             call => matches!(call, Call::Read | Call::OrderedRead | Call::Checkout { .. }),

@@ -53,6 +53,8 @@ pub struct Mix {
     pub claim: u32,
     pub release: u32,
     pub checkout: u32,
+    /// Off, since it needs format 6.
+    pub keep: u32,
     /// Off, since it leaves the other operations less to be checked by.
     pub erase: u32,
     pub read: u32,
@@ -87,6 +89,8 @@ pub struct Mix {
     pub several: f64,
     /// Of a claim expiring within three seconds. Off, since the final reads must then wait for the last one to end.
     pub expiring: f64,
+    /// Of a checkout expecting the items that its session last saw. Off, since it needs format 6.
+    pub expecting: f64,
     /// Of each way in which an edit is [odd](odd). Off, since libraries send none of them.
     pub odd: f64,
 }
@@ -104,6 +108,7 @@ impl Default for Mix {
             claim: 16,
             release: 6,
             checkout: 3,
+            keep: 0,
             erase: 0,
             read: 26,
             ordered_read: 3,
@@ -122,6 +127,7 @@ impl Default for Mix {
             stranded: 0.25,
             several: 0.2,
             expiring: 0.0,
+            expecting: 0.0,
             odd: 0.0,
         }
     }
@@ -258,7 +264,7 @@ impl Session {
             return self.next_edit();
         }
         let mix = &self.mix;
-        let makers: [(u32, Maker); 11] = [
+        let makers: [(u32, Maker); 12] = [
             (self.part_makers().iter().map(|maker| maker.0).sum(), |session, unix_ms| {
                 session.edit(unix_ms, 1)
             }),
@@ -272,6 +278,7 @@ impl Session {
             (mix.get_receipt, Self::get_receipt),
             (mix.repeat, Self::repeat),
             (mix.erase, Self::erase),
+            (mix.keep, Self::keep),
         ];
         match makers.choose_weighted(&mut self.random, |maker| maker.0) {
             Ok((_, make)) => make(self, unix_ms),
@@ -472,6 +479,22 @@ impl Session {
         self.write(Call::Claim(claim))
     }
 
+    fn keep(&mut self, unix_ms: u64) -> Call {
+        let held = self.known.claims.iter().filter(|claim| claim.shopper == self.shopper);
+        let mut items = Vec::from_iter(
+            held.map(|it| it.item.clone()).filter(|_| self.random.random_bool(0.7)).take(MAX_PARTS),
+        );
+        if items.is_empty() || self.random.random_bool(0.1) {
+            let other = Some(self.known_item(unix_ms)).filter(|it| !items.contains(it));
+            items.extend(other);
+        }
+        let ((list, id, token), (shopper, sync, brief)) = (self.heading(unix_ms), self.manner());
+        self.last_ordered_id.clone_from(&id);
+        let for_s = chance(&mut self.random, self.mix.expiring).then(|| self.random.random_range(1..=3));
+        let item = String::new();
+        self.write(Call::Keep(api::KeepRequest { list, id, token, item, items, shopper, for_s, sync, brief }))
+    }
+
     fn release(&mut self, unix_ms: u64) -> Call {
         let item = match self.known.claims.iter().find(|claim| claim.shopper == self.shopper) {
             Some(held) if self.random.random_bool(0.9) => held.item.clone(),
@@ -486,7 +509,18 @@ impl Session {
         let ((list, id, token), (shopper, sync, brief)) = (self.heading(unix_ms), self.manner());
         self.last_ordered_id.clone_from(&id);
         let round = self.known.round;
-        self.write(Call::Checkout(api::CheckoutRequest { list, id, token, round, shopper, sync, brief }))
+        let expect = chance(&mut self.random, self.mix.expecting)
+            .then(|| api::Expected { items: self.known.items.clone() });
+        self.write(Call::Checkout(api::CheckoutRequest {
+            list,
+            id,
+            token,
+            round,
+            shopper,
+            sync,
+            brief,
+            expect,
+        }))
     }
 
     fn erase(&mut self, unix_ms: u64) -> Call {
@@ -590,6 +624,7 @@ fn new_id(unix_ms: u64, random: &mut SmallRng) -> String {
 fn token_of(call: &Call) -> &str {
     match call {
         Call::Claim(request) => &request.token,
+        Call::Keep(request) => &request.token,
         Call::Release(request) => &request.token,
         Call::Checkout(request) => &request.token,
         Call::Erase(request) => &request.token,

@@ -88,7 +88,7 @@ struct ListRun<'a> {
 impl<'a> ListRun<'a> {
     fn new(run: Run, number: u64, history: &'a mut History) -> Self {
         let name = format!("list-{}-{number}", run.seed);
-        let mix = Mix { shared_name_ms: 100, ..Mix::default() };
+        let mix = Mix { shared_name_ms: 100, keep: 3, expecting: 0.3, ..Mix::default() };
         let session = |seat| Session::new(&name, number * run.sessions + seat, 5, mix.clone(), run.seed);
         Self {
             run,

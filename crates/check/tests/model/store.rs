@@ -49,6 +49,7 @@ pub enum Mistake {
     MinoritySaysNotFound,
     RepeatHeardAll,
     FailedClaimKeepsSome,
+    CheckoutIgnoresExpect,
     ReceiptNamesAnother,
     OnlyLastReceiptIsKept,
 }
@@ -393,6 +394,15 @@ impl Store {
                 outcome.verdict = Verdict::Released;
             }
             Call::Release { .. } => outcome.verdict = Verdict::NotHeld,
+            Call::Keep { items, shopper, .. } => {
+                outcome.item = items.iter().find(|it| claims.get(*it) != Some(shopper)).cloned();
+                outcome.verdict = if outcome.item.is_some() { Verdict::NotHeld } else { Verdict::Kept };
+            }
+            Call::Checkout { round: named, expect: Some(expected), .. }
+                if *named == round && *expected != items && !self.makes(Mistake::CheckoutIgnoresExpect) =>
+            {
+                outcome.verdict = Verdict::Changed
+            }
             Call::Checkout { round: named, shopper, .. } if *named == round => {
                 outcome.verdict = Verdict::Won;
                 outcome.receipt =

@@ -281,3 +281,42 @@ fn a_claim_expires_once_in_a_position_of_its_own() {
         ],
     );
 }
+
+#[test]
+fn only_the_holder_keeps_a_claim_and_it_then_ends_as_the_keep_said() {
+    judge(
+        &format!("{MILK}\nann west claim milk for 60 -> won 5"),
+        &[
+            ("bob east keep milk -> not_held", None),
+            ("bob east keep milk -> kept", Some(OneWinner)),
+            ("ann west keep milk -> not_held", Some(OneWinner)),
+            ("ann west keep milk -> kept; wait 70; final -> milk=5 milk:ann", None),
+            (
+                "ann west keep milk -> kept; cy west claim tea -> ?; wait 70; final -> milk=5 @3",
+                Some(OutcomesNeverChange),
+            ),
+            (
+                "ann west keep milk for 600 -> kept; cy west claim tea -> ?; wait 70; bob east claim milk -> won 5 @4",
+                Some(OneWinner),
+            ),
+            ("ann west keep milk for 1 -> kept; wait 9; bob east claim milk -> won 5 @4", None),
+            ("ann west keep milk for 1 -> kept; wait 9; final -> milk=5 milk:ann", Some(OneWinner)),
+            ("ann west keep milk -> unknown; wait 70; final -> milk=5 milk:ann @2", None),
+        ],
+    );
+}
+
+#[test]
+fn a_checkout_is_changed_just_when_it_expects_other_items() {
+    judge(
+        MILK,
+        &[
+            ("ann west checkout 0 expect milk 5 -> won milk=5", None),
+            ("ann west checkout 0 expect milk 4 -> won milk=5", Some(OneWinner)),
+            ("ann west checkout 0 expect milk 4 -> changed milk=5", None),
+            ("ann west checkout 0 expect milk 5 -> changed milk=5", Some(OneWinner)),
+            ("ann west checkout 1 expect milk 4 -> changed milk=5", Some(OneWinner)),
+            ("ann west checkout 0 -> changed milk=5", Some(WellFormed)),
+        ],
+    );
+}

@@ -157,6 +157,8 @@ impl Script {
             "released" => Verdict::Released,
             "not_held" => Verdict::NotHeld,
             "erased" => Verdict::Erased,
+            "changed" => Verdict::Changed,
+            "kept" => Verdict::Kept,
             word => {
                 let list = List {
                     items,
@@ -192,7 +194,8 @@ impl Script {
             (_, Verdict::Won, Some(quantity)) => {
                 (outcome.holder, outcome.quantity) = (Some(shopper.into()), quantity.parse().ok())
             }
-            (_, Verdict::Absent, Some(_)) => {
+            (Call::Keep { items, .. }, Verdict::NotHeld, _) => outcome.item = items.first().cloned(),
+            (_, Verdict::Absent | Verdict::Changed, Some(_)) => {
                 list = Some(List { items, claims, fields, item_fields, round, position, ..List::default() })
             }
             (_, Verdict::Lost, Some(&holder)) => outcome.holder = Some(holder.into()),
@@ -224,7 +227,17 @@ fn parse_call(shopper: Text, words: &[&str], sync: SyncLevel) -> Call {
             Call::Claim { item: item.into(), shopper, for_s: seconds.parse().ok(), sync }
         }
         ["release", item] => Call::Release { item: item.into(), shopper, sync },
-        ["checkout", round] => Call::Checkout { shopper, round: round.parse().unwrap(), sync },
+        ["keep", item] | ["keep", item, "for", _] => Call::Keep {
+            items: vec![item.into()],
+            shopper,
+            for_s: words.get(3).map(|it| it.parse().unwrap()),
+            sync,
+        },
+        ["checkout", round] => Call::Checkout { shopper, round: round.parse().unwrap(), expect: None, sync },
+        ["checkout", round, "expect", item, quantity] => {
+            let expect = Some([(item.into(), quantity.parse().unwrap())].into());
+            Call::Checkout { shopper, round: round.parse().unwrap(), expect, sync }
+        }
         ["erase"] => Call::Erase { sync },
         ["read"] => Call::Read,
         ["ordered-read"] => Call::OrderedRead,

@@ -4,7 +4,7 @@ use clap::Subcommand;
 use trellis_client::api::response::Answer;
 use trellis_client::{Counter, Error};
 
-use super::{Ordered, Subject, under};
+use super::{EXIT_CODES, Ordered, Subject, under};
 
 #[derive(Subcommand)]
 pub enum CounterVerb {
@@ -19,11 +19,15 @@ pub enum CounterVerb {
         id: Option<String>,
     },
     /// Take an amount, or what there is if that is less
+    #[command(after_help = EXIT_CODES)]
     Take {
         #[command(flatten)]
         ordered: Ordered,
         #[arg(allow_negative_numbers = true)]
         amount: i64,
+        /// Take nothing if there is less, and exit with 3
+        #[arg(long)]
+        exact: bool,
     },
     /// Take all that there is
     Reset {
@@ -68,8 +72,9 @@ impl CounterVerb {
     pub(super) async fn perform(&self, counter: Counter) -> Result<Answer, Error> {
         Ok(match self {
             Self::Add { amount, id, .. } => Answer::Edited(under(id, counter.add(*amount)).await?),
-            Self::Take { ordered, amount } => {
-                Answer::CounterDecided(under(&ordered.id, counter.take(*amount).sync(ordered.sync())).await?)
+            Self::Take { ordered, amount, exact } => {
+                let take = if *exact { counter.take(*amount).exact() } else { counter.take(*amount) };
+                Answer::CounterDecided(under(&ordered.id, take.sync(ordered.sync())).await?)
             }
             Self::Reset { ordered } => {
                 Answer::CounterDecided(under(&ordered.id, counter.reset().sync(ordered.sync())).await?)

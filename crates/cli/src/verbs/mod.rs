@@ -6,6 +6,7 @@ pub mod json;
 mod output;
 mod text;
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use clap::{Args, Subcommand, ValueEnum};
@@ -107,6 +108,20 @@ pub enum Verb {
         #[arg(long = "for", value_name = "SECONDS")]
         for_s: Option<u32>,
     },
+    /// Confirm a claim that a shopper holds, or give it a new end
+    #[command(after_help = EXIT_CODES)]
+    Keep {
+        #[command(flatten)]
+        ordered: Ordered,
+        item: String,
+        shopper: String,
+        /// Keep this item too. Nothing changes unless the shopper holds all. May be given up to 99 times
+        #[arg(long, value_name = "ITEM")]
+        and: Vec<String>,
+        /// End the claim so many seconds from now, up to a week [default: when it is released or bought]
+        #[arg(long = "for", value_name = "SECONDS")]
+        for_s: Option<u32>,
+    },
     /// Give up a shopper's claim
     #[command(after_help = EXIT_CODES)]
     Release {
@@ -124,6 +139,9 @@ pub enum Verb {
         /// Win only if this round is still open [default: the round that the list shows now]
         #[arg(long)]
         round: Option<u64>,
+        /// Win only if the list has just these items, such as '{"milk": 2}'
+        #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<BTreeMap<String, i64>>(text))]
+        expect: Option<BTreeMap<String, i64>>,
     },
     /// Erase a list's items, fields, claims and receipts for good, and open its next round
     #[command(after_help = EXIT_CODES)]
@@ -131,7 +149,7 @@ pub enum Verb {
         #[command(flatten)]
         ordered: Ordered,
     },
-    /// Look up how a claim, release, checkout or erase ended
+    /// Look up how a claim, keep, release, checkout or erase ended
     #[command(after_help = EXIT_CODES)]
     Outcome {
         #[command(flatten)]
@@ -275,6 +293,7 @@ impl Verb {
             | Self::Batch { edit, .. } => edit.id.as_deref(),
             Self::Claim { ordered, .. }
             | Self::Release { ordered, .. }
+            | Self::Keep { ordered, .. }
             | Self::Checkout { ordered, .. }
             | Self::Erase { ordered } => ordered.id.as_deref(),
             Self::Outcome { id, .. } => Some(id),
@@ -298,6 +317,7 @@ impl Verb {
             | Self::Receipt { on, .. } => on,
             Self::Claim { ordered, .. }
             | Self::Release { ordered, .. }
+            | Self::Keep { ordered, .. }
             | Self::Checkout { ordered, .. }
             | Self::Erase { ordered } => &ordered.on,
             Self::Counter(verb) => verb.on(),
@@ -328,14 +348,20 @@ impl Verb {
                 };
                 ordered.send(for_s.iter().copied().fold(claim, Operation::for_seconds)).await?
             }
+            Self::Keep { ordered, item, shopper, and, for_s } => {
+                let keep = session.keep_all([item].into_iter().chain(and), shopper);
+                ordered.send(for_s.iter().copied().fold(keep, Operation::for_seconds)).await?
+            }
             Self::Release { ordered, item, shopper } => ordered.send(session.release(item, shopper)).await?,
-            Self::Checkout { ordered, shopper, round } => {
+            Self::Checkout { ordered, shopper, round, expect } => {
                 let round = match round {
                     Some(round) => *round,
                     None => session.read().await?.list.unwrap_or_default().round,
                 };
                 output.note_round(round);
-                ordered.send(session.checkout(shopper, round)).await?
+                let item = |(name, quantity)| api::Item { name, quantity };
+                let expected = expect.iter().map(|items| items.clone().into_iter().map(item));
+                ordered.send(expected.fold(session.checkout(shopper, round), Operation::expecting)).await?
             }
             Self::Erase { ordered } => ordered.send(session.erase()).await?,
             Self::Outcome { id, .. } => Answer::Recorded(session.outcome(id).await?),

@@ -16,7 +16,7 @@ Exit codes:
   0  done, won, released or erased
   1  could not be tried, or what was read could not be written
   2  invalid
-  3  decided against: lost, absent or not held
+  3  decided against: lost, absent, not held, changed, or too few for --exact
   4  refused: it had no effect, and never will
   5  unknown: it may take effect, so send it again with the same --id. A run with --id
      may not be the first, so it ends in 5 and not in 4, as does a lookup that finds nothing";
@@ -49,14 +49,14 @@ impl<'a> Output<'a> {
 
     /// Prints a run's only answer, and gives its exit code.
     pub fn finish(&self, answer: &Answer) -> ExitCode {
-        let Err(error) = self.print(answer) else { return exit_code(answer) };
+        let Err(error) = self.print(answer) else { return exit_code(self.verb, answer) };
         match answer {
             // It has happened, whether or not anyone reads about it. A failure would have a script do it again.
             Answer::Edited(Edited { id, .. })
             | Answer::Decided(Decided { id, .. })
             | Answer::CounterDecided(CounterDecided { id, .. }) => {
                 remark!("warning: it ran under the id {id}, but its answer cannot be written: {error}");
-                exit_code(answer)
+                exit_code(self.verb, answer)
             }
             _ => unwritten(&error),
         }
@@ -116,11 +116,20 @@ fn unwritten(error: &io::Error) -> ExitCode {
     ExitCode::FAILURE
 }
 
-fn exit_code(answer: &Answer) -> ExitCode {
+fn exit_code(verb: &Verb, answer: &Answer) -> ExitCode {
     match answer {
+        Answer::CounterDecided(CounterDecided { outcome: Some(outcome), .. })
+            if outcome.taken == 0
+                && matches!(verb, Verb::Counter(super::counter::CounterVerb::Take { exact: true, .. })) =>
+        {
+            ExitCode::from(3)
+        }
         Answer::Decided(Decided { outcome: Some(outcome), .. })
         | Answer::Recorded(Recorded { outcome: Some(outcome), .. })
-            if !matches!(outcome.verdict(), Verdict::Won | Verdict::Released | Verdict::Erased) =>
+            if !matches!(
+                outcome.verdict(),
+                Verdict::Won | Verdict::Kept | Verdict::Released | Verdict::Erased
+            ) =>
         {
             ExitCode::from(3)
         }

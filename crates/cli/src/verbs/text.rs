@@ -102,9 +102,9 @@ fn write_taking(out: &mut impl Write, outcome: &CounterOutcome, served: &str) ->
 
 fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &str) -> io::Result<()> {
     let (item, shopper) = match verb {
-        Verb::Claim { item, shopper, .. } | Verb::Release { item, shopper, .. } => {
-            (printable(item), printable(shopper))
-        }
+        Verb::Claim { item, shopper, .. }
+        | Verb::Keep { item, shopper, .. }
+        | Verb::Release { item, shopper, .. } => (printable(item), printable(shopper)),
         _ => ("the item".to_owned(), "the shopper".to_owned()),
     };
     let (item, round) = (outcome.item.as_deref().map_or(item, printable), outcome.round);
@@ -124,6 +124,10 @@ fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &
         (Verdict::Absent, _) => (BEWARE, format!("{item} is not on the list")),
         (Verdict::Released, _) => (GOOD, format!("{item} is free again")),
         (Verdict::NotHeld, _) => (BEWARE, format!("{shopper} does not hold {item}")),
+        (Verdict::Kept, _) => (GOOD, format!("{shopper} still holds {item}")),
+        (Verdict::Changed, _) => {
+            (BEWARE, "the list has other items than expected, so nothing is bought".to_owned())
+        }
         (Verdict::Erased, _) => (GOOD, format!("all up to round {round} is gone")),
         (Verdict::Unspecified, _) => (BEWARE, "this program is too old to know the verdict".to_owned()),
     };

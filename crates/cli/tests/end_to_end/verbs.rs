@@ -28,6 +28,12 @@ fn the_verbs_do_the_whole_job_and_tell_the_verdict_by_their_exit_code() {
     run("claim LIST milk bob").prints(3, "ann already holds milk");
     run("claim LIST tea bob --sync session").prints(3, "tea is not on the list");
     run("show LIST --ordered").prints(0, "  eggs  12\n  milk   2  claimed by ann\n");
+    run("keep LIST milk ann --for 600").prints(0, "ann still holds milk");
+    run("keep LIST milk ann --and eggs").prints(3, "ann does not hold eggs");
+    run(r#"checkout LIST ann --expect {"milk":2}"#).prints(3, "nothing is bought");
+    run("counter add LIST 3").prints(0, "3");
+    run("counter take LIST 4 --exact --sync all").prints(3, "3 left");
+    run("counter take LIST 3 --exact").prints(0, "0 left");
     run("release LIST milk bob").prints(3, "bob does not hold milk");
     run("release LIST milk ann").prints(0, "milk is free again");
     run("checkout LIST ann").prints(0, "  eggs  12\n  milk   2\n");

@@ -13,7 +13,7 @@ use std::num::NonZeroU32;
 
 pub use edit::Edit;
 use operation::tag;
-pub use operation::{Names, Operation, Outcome, Quantities, Verdict};
+pub use operation::{ItemsDigest, Names, Operation, Outcome, Quantities, Verdict};
 pub use restore::InDoubt;
 pub use view::{Claims, Fields, Items, View};
 
@@ -123,6 +123,24 @@ impl Round {
         }
         self.set_holder(item, None);
         self.start_outcome(tag::RELEASED, outcome);
+    }
+
+    fn keep(&mut self, names: Names, shopper: &[u8], for_s: Option<NonZeroU32>, outcome: &mut Vec<u8>) {
+        if let Some(item) = names.map(str::as_bytes).find(|item| self.claims.get(item) != Some(shopper)) {
+            self.start_outcome(tag::ONE_NOT_HELD, outcome);
+            return outcome.put_sized(item);
+        }
+        for item in names {
+            self.deadlines.set(item.as_bytes(), self.deadline_after(for_s));
+        }
+        self.start_outcome(tag::KEPT, outcome);
+    }
+
+    /// Of the items that a receipt would have now.
+    fn digest(&self, items: &items::Items) -> Result<ItemsDigest, Malformed> {
+        let mut view = Vec::new();
+        self.view(items, Point::Agreed, &mut view);
+        Ok(ItemsDigest::of(View::decode(&view)?.items()))
     }
 
     fn checkout(&mut self, items: &mut items::Items, shopper: &str, round: u64, outcome: &mut Vec<u8>) {
@@ -247,7 +265,17 @@ impl Ordered for Round {
             Operation::Release { item, shopper } => {
                 self.release(item.as_bytes(), shopper.as_bytes(), outcome)
             }
-            Operation::Checkout { shopper, round } => self.checkout(items, shopper, round, outcome),
+            Operation::Keep { items: names, shopper, for_s } => {
+                self.keep(names, shopper.as_bytes(), for_s, outcome)
+            }
+            Operation::CheckoutExpecting { round, items: expected, .. }
+                if round == self.round && self.digest(items)? != expected =>
+            {
+                self.start_outcome(tag::CHANGED, outcome)
+            }
+            Operation::Checkout { shopper, round } | Operation::CheckoutExpecting { shopper, round, .. } => {
+                self.checkout(items, shopper, round, outcome)
+            }
             Operation::Erase => {
                 self.start_outcome(tag::ERASED, outcome);
                 self.erase(items);
@@ -301,7 +329,7 @@ impl Ordered for Round {
 
     fn depends_on(operation: &[u8], item: &[u8]) -> bool {
         Operation::decode(operation).is_ok_and(|it| {
-            matches!(it, Operation::Checkout { .. }) || it.claimed().any(|claimed| claimed.as_bytes() == item)
+            it.checkout_round().is_some() || it.claimed().any(|claimed| claimed.as_bytes() == item)
         })
     }
 

@@ -2,6 +2,8 @@
 
 use std::num::NonZeroU32;
 
+use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+
 use super::View;
 use crate::Malformed;
 use crate::wire::{Put, Reader};
@@ -28,10 +30,40 @@ pub enum Operation<'a> {
         shopper: &'a str,
         round: u64,
     },
+    /// A checkout that wins only if the list has just these items.
+    CheckoutExpecting {
+        shopper: &'a str,
+        round: u64,
+        items: ItemsDigest,
+    },
     Erase,
+    /// Gives all of a shopper's claims on these items a new end, or none of them. Without `for_s` they have no end.
+    Keep {
+        items: Names<'a>,
+        shopper: &'a str,
+        for_s: Option<NonZeroU32>,
+    },
 }
 
-/// The items of one claim, in the caller's order.
+/// Stands for a list's items and their quantities, so that an entry is as short for a long list.
+///
+/// It is a cryptographic hash, since whoever adds items could otherwise choose ones that go unnoticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ItemsDigest([u8; SHA256_OUTPUT_LEN]);
+
+impl ItemsDigest {
+    /// The items must come in the byte order of their names.
+    pub fn of<'a>(items: impl IntoIterator<Item = (&'a str, i64)>) -> Self {
+        let mut bytes = Vec::new();
+        for (name, quantity) in items {
+            bytes.put_sized(name.as_bytes());
+            bytes.put_signed(quantity);
+        }
+        Self(digest(&SHA256, &bytes).as_ref().try_into().expect("it has that length"))
+    }
+}
+
+/// The items of one claim or keep, in the caller's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Names<'a>(&'a [u8]);
 
@@ -83,6 +115,26 @@ impl<'a> Operation<'a> {
         one.into_iter().chain(several)
     }
 
+    /// The round that it would check out.
+    pub fn checkout_round(self) -> Option<u64> {
+        match self {
+            Self::Checkout { round, .. } | Self::CheckoutExpecting { round, .. } => Some(round),
+            _ => None,
+        }
+    }
+
+    pub fn shopper(self) -> Option<&'a str> {
+        match self {
+            Self::Claim { shopper, .. }
+            | Self::ClaimAll { shopper, .. }
+            | Self::Release { shopper, .. }
+            | Self::Checkout { shopper, .. }
+            | Self::CheckoutExpecting { shopper, .. }
+            | Self::Keep { shopper, .. } => Some(shopper),
+            Self::Erase => None,
+        }
+    }
+
     /// The bytes for `step`, which accepts them whatever the names are.
     pub fn encode(self) -> Vec<u8> {
         let seconds = |for_s: Option<NonZeroU32>| for_s.map_or(0, |it| it.get().into());
@@ -92,6 +144,8 @@ impl<'a> Operation<'a> {
             Self::Checkout { shopper, round } => (2, &[][..], shopper, round),
             Self::Erase => (4, &[][..], "", 0),
             Self::ClaimAll { items, shopper, for_s } => (3, items.0, shopper, seconds(for_s)),
+            Self::CheckoutExpecting { shopper, round, ref items } => (5, &items.0[..], shopper, round),
+            Self::Keep { items, shopper, for_s } => (6, items.0, shopper, seconds(for_s)),
         };
         let mut bytes = Vec::with_capacity(8 + item.len() + shopper.len());
         bytes.put_byte(tag);
@@ -114,6 +168,11 @@ impl<'a> Operation<'a> {
             2 => Ok(Self::Checkout { shopper, round: number }),
             3 => Ok(Self::ClaimAll { items: Names::decode(item)?, shopper, for_s: for_s()? }),
             4 => Ok(Self::Erase),
+            5 => {
+                let items = ItemsDigest(item.try_into().map_err(|_| Malformed)?);
+                Ok(Self::CheckoutExpecting { shopper, round: number, items })
+            }
+            6 => Ok(Self::Keep { items: Names::decode(item)?, shopper, for_s: for_s()? }),
             _ => Err(Malformed),
         }
     }
@@ -127,6 +186,8 @@ pub enum Verdict {
     Released,
     NotHeld,
     Erased,
+    Changed,
+    Kept,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,7 +201,7 @@ pub struct Outcome<'a> {
     pub quantity: Option<i64>,
     /// Of a claim of several items that was won.
     pub quantities: Quantities<'a>,
-    /// Of a claim of several items that was not: the first that is held or absent.
+    /// Of a claim of several items that was not: the first that is held or absent. Of a keep: the first that is not held.
     pub item: Option<&'a str>,
     /// Of a checkout that was won: the list as it was bought.
     pub receipt: Option<View<'a>>,
@@ -165,6 +226,9 @@ pub(super) mod tag {
     /// What a later erase leaves of a receipt, and of any other outcome.
     pub const REDACTED_RECEIPT: u8 = 12;
     pub const REDACTED: u8 = 13;
+    pub const CHANGED: u8 = 14;
+    pub const KEPT: u8 = 15;
+    pub const ONE_NOT_HELD: u8 = 16;
 }
 
 impl<'a> Outcome<'a> {
@@ -241,6 +305,9 @@ impl<'a> Outcome<'a> {
                 Self { item: Some(reader.text()?), holder: Some(reader.text()?), ..plain(Verdict::Lost) }
             }
             tag::ONE_ABSENT => Self { item: Some(reader.text()?), ..plain(Verdict::Absent) },
+            tag::CHANGED => plain(Verdict::Changed),
+            tag::KEPT => plain(Verdict::Kept),
+            tag::ONE_NOT_HELD => Self { item: Some(reader.text()?), ..plain(Verdict::NotHeld) },
             _ => return Err(Malformed),
         };
         reader.finish().map(|()| outcome)

@@ -7,8 +7,11 @@
 //! items. A lost turn may have freed any other item, so none of them may be won again while that claim might stand. Those that
 //! are free go to the [`UNKNOWN_HOLDER`], since a lost claim may have come first, and the others' holders keep theirs for at least as long
 //! as it asked. A later outcome can change that, so all that such claims hold is taken back before each step, and granted afresh after it.
+//!
+//! A keep without an outcome may have extended a lost claim, so it is in doubt in the same way.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
 use super::{Operation, Outcome, Round, UNKNOWN_HOLDER, Verdict};
 use crate::Malformed;
@@ -20,6 +23,10 @@ pub struct InDoubt {
     claims: Vec<Claim>,
     /// The items whose holders an outcome has shown since the last lost turn.
     shown: BTreeSet<String>,
+    /// The items whose claims a keep in doubt may have made end sooner.
+    retimed: BTreeSet<String>,
+    /// The round has been raised for a checkout that may have come out `changed`.
+    is_round_unsure: bool,
     names_claimants: bool,
 }
 
@@ -32,6 +39,11 @@ impl InDoubt {
     pub fn note_lost_turn(&mut self) {
         self.shown.clear();
         self.claims.iter_mut().for_each(|claim| claim.precedes_a_lost_turn = true);
+    }
+
+    fn forget(&mut self, item: &str, shopper: &str) {
+        let own = self.claims.iter_mut().filter(|it| it.shopper == shopper);
+        own.for_each(|claim| claim.items.retain(|it| it != item));
     }
 }
 
@@ -74,6 +86,7 @@ impl Round {
                 self.open_round(round);
             }
             self.round = round;
+            in_doubt.is_round_unsure = false;
         }
         match (decoded, outcome) {
             (
@@ -93,18 +106,18 @@ impl Round {
                 }
             }
             (Operation::Claim { shopper, for_s, .. } | Operation::ClaimAll { shopper, for_s, .. }, None) => {
-                if !decoded
-                    .claimed()
-                    .any(|item| in_doubt.shown.contains(item) && self.is_anothers(item, shopper))
-                {
-                    in_doubt.claims.push(Claim {
-                        shopper: shopper.into(),
-                        items: decoded.claimed().map(String::from).collect(),
-                        unix_micros: self.unix_micros,
-                        deadline: self.deadline_after(for_s),
-                        replaced: Vec::new(),
-                        precedes_a_lost_turn: false,
-                    })
+                self.doubt(decoded.claimed(), shopper, for_s, in_doubt);
+            }
+            (Operation::Keep { items: names, shopper, for_s }, None) => {
+                if self.doubt(names, shopper, for_s, in_doubt) && for_s.is_some() {
+                    in_doubt.retimed.extend(names.map(String::from));
+                }
+            }
+            (Operation::Keep { items: names, shopper, for_s }, Some(outcome)) => {
+                for item in names.filter(|_| outcome.verdict == Verdict::Kept) {
+                    self.settle(item, Some(shopper), in_doubt);
+                    in_doubt.forget(item, shopper);
+                    self.grant(item.as_bytes(), shopper.as_bytes(), for_s);
                 }
             }
             // Whatever its outcome, this shopper does not hold the item afterwards.
@@ -112,28 +125,32 @@ impl Round {
                 if outcome.is_some_and(|it| it.verdict == Verdict::Released) {
                     self.settle(item, Some(shopper), in_doubt);
                 }
-                let own = in_doubt.claims.iter_mut().filter(|it| it.shopper == shopper);
-                own.for_each(|claim| claim.items.retain(|it| it != item));
+                in_doubt.forget(item, shopper);
                 if self.may_release(item.as_bytes(), shopper.as_bytes()) {
                     self.set_holder(item.as_bytes(), None);
                 }
             }
-            (Operation::Checkout { round, .. }, Some(outcome)) if outcome.verdict == Verdict::Won => {
+            (
+                Operation::Checkout { round, .. } | Operation::CheckoutExpecting { round, .. },
+                Some(outcome),
+            ) if outcome.verdict == Verdict::Won => {
                 in_doubt.claims.clear();
                 items.check_out();
                 self.open_round(round.wrapping_add(1));
             }
             // Either this checkout has ended the round, or a lost one had. The claims in doubt may follow that one.
-            (Operation::Checkout { round, .. }, None) if round == self.round => {
+            (Operation::Checkout { round, .. }, None) if round == self.round && !in_doubt.is_round_unsure => {
                 items.check_out();
                 self.open_round(round.wrapping_add(1));
             }
             // It may have won, so its round must not come again. It may have lost, so it ends no claim.
-            (Operation::Checkout { round, .. }, None) => {
+            (Operation::Checkout { round, .. } | Operation::CheckoutExpecting { round, .. }, None) => {
+                in_doubt.is_round_unsure |=
+                    matches!(decoded, Operation::CheckoutExpecting { .. }) && round >= self.round;
                 self.round = self.round.max(round.wrapping_add(1));
                 in_doubt.shown.clear();
             }
-            (Operation::Checkout { .. }, Some(_)) => {}
+            (Operation::Checkout { .. } | Operation::CheckoutExpecting { .. }, Some(_)) => {}
             (Operation::Erase, _) => {
                 in_doubt.claims.clear();
                 self.erase(items);
@@ -143,16 +160,42 @@ impl Round {
         Ok(())
     }
 
+    /// Whether it may have won. It is then in doubt.
+    fn doubt<'a>(
+        &self,
+        items: impl Iterator<Item = &'a str>,
+        shopper: &str,
+        for_s: Option<NonZeroU32>,
+        InDoubt { claims, shown, retimed, .. }: &mut InDoubt,
+    ) -> bool {
+        let items = Vec::from_iter(items.map(String::from));
+        if items
+            .iter()
+            .any(|item| shown.contains(item) && !retimed.contains(item) && self.is_anothers(item, shopper))
+        {
+            return false;
+        }
+        claims.push(Claim {
+            shopper: shopper.into(),
+            items,
+            unix_micros: self.unix_micros,
+            deadline: self.deadline_after(for_s),
+            replaced: Vec::new(),
+            precedes_a_lost_turn: false,
+        });
+        true
+    }
+
     /// A recorded outcome shows who held the item.
     fn settle(
         &mut self,
         item: &str,
         holder: Option<&str>,
-        InDoubt { claims: in_doubt, shown, .. }: &mut InDoubt,
+        InDoubt { claims: in_doubt, shown, retimed, .. }: &mut InDoubt,
     ) {
         shown.insert(item.into());
         for claim in in_doubt.iter_mut().filter(|it| it.names(item) && Some(&*it.shopper) != holder) {
-            claim.items.retain(|it| it != item && claim.precedes_a_lost_turn);
+            claim.items.retain(|it| it != item && (claim.precedes_a_lost_turn || retimed.contains(item)));
         }
         let holder = holder.map(str::as_bytes);
         if self.claims.get(item.as_bytes()) != holder {
@@ -326,6 +369,11 @@ mod tests {
             self.step(operation, outcome)
         }
 
+        fn keep(self, shopper: &str, items: &[&str], for_s: u32, outcome: Option<&[u8]>) -> Self {
+            let (for_s, buffer) = (for_s.try_into().ok(), &mut Vec::new());
+            self.step(Operation::Keep { items: Names::pack(items, buffer), shopper, for_s }, outcome)
+        }
+
         /// The holders of the milk and the tea, each with the second at which that ends.
         fn holders(&self) -> [String; 2] {
             [&b"milk"[..], b"tea"].map(|item| {
@@ -398,6 +446,35 @@ mod tests {
         let mut list = Restored::default().claim("bob", &["milk"], 3, None);
         list.0.expire(3 * SECOND);
         assert_eq!(list.claim("cy", &["tea"], 0, None).holders(), ["", "?"]);
+    }
+
+    #[test]
+    fn a_keep_holds_its_items_for_as_long_as_it_may_have_promised() {
+        const KEPT: Option<&[u8]> = Some(&[tag::KEPT, 0]);
+        const NOT_HELD: Option<&[u8]> = Some(&[tag::ONE_NOT_HELD, 0, 3, b't', b'e', b'a']);
+        assert_eq!(Restored::default().keep("bob", &["tea"], 9, KEPT).holders(), ["", "bob 9"]);
+        assert_eq!(after_anns_tea().keep("ann", &["tea"], 1, KEPT).holders(), ["", "ann 1"]);
+        assert_eq!(after_anns_tea().keep("bob", &["tea"], 0, NOT_HELD).holders(), ["", "ann 5"]);
+        assert_eq!(after_anns_tea().keep("bob", &["tea"], 0, None).holders(), ["", "ann 5"]);
+        assert_eq!(after_anns_tea().keep("ann", &["tea"], 1, None).holders(), ["", "ann 5"]);
+        assert_eq!(after_anns_tea().keep("ann", &["milk", "tea"], 0, None).holders(), ["?", "ann"]);
+    }
+
+    #[test]
+    fn a_claim_that_a_keep_in_doubt_may_have_shortened_refutes_no_other() {
+        let shortened = after_anns_tea().keep("ann", &["tea"], 1, None);
+        assert_eq!(shortened.claim("bob", &["tea"], 0, None).holders(), ["", "ann"]);
+        let both = Restored::default().claim("bob", &["milk", "tea"], 0, None).keep("bob", &["tea"], 1, None);
+        assert_eq!(both.claim("ann", &["tea"], 0, WON_BY_ANN).holders(), ["?", "ann"]);
+    }
+
+    #[test]
+    fn a_checkout_that_may_have_found_other_items_ends_no_claim_and_its_round_does_not_come_again() {
+        let items = super::super::ItemsDigest::of([]);
+        let list =
+            after_anns_tea().step(Operation::CheckoutExpecting { shopper: "cy", round: 0, items }, None);
+        assert_eq!((list.holders(), list.0.round), (["", "ann 5"].map(String::from), 1));
+        assert_eq!(list.step(Operation::Checkout { shopper: "cy", round: 1 }, None).holders(), ["", "ann 5"]);
     }
 
     /// A list with a deadline of no claim cannot be decoded.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use trellis_lattice::Point;
-use trellis_lattice::list::{Edit, Names, Operation, Outcome, Verdict, View};
+use trellis_lattice::list::{Edit, ItemsDigest, Names, Operation, Outcome, Verdict, View};
 
 use crate::replica::{Entry, Replica, Shown};
 
@@ -16,6 +16,10 @@ struct Decided {
 
 fn claims_of(view: View) -> BTreeMap<String, String> {
     view.claims().map(|(item, holder)| (item.to_owned(), holder.to_owned())).collect()
+}
+
+fn digest_of(shown: &Shown) -> ItemsDigest {
+    ItemsDigest::of(shown.items.iter().map(|(name, quantity)| (name.as_str(), *quantity)))
 }
 
 impl Decided {
@@ -66,7 +70,21 @@ impl Decided {
                 self.claims.remove(item);
             }
             Operation::Release { .. } => assert_eq!(outcome, plain(Verdict::NotHeld)),
-            Operation::Checkout { round, shopper } if round == self.round => {
+            Operation::Keep { mut items, shopper, .. } => {
+                let item = items.find(|item| self.claims.get(*item).is_none_or(|held| held != shopper));
+                assert_eq!(
+                    outcome,
+                    Outcome { item, ..plain(item.map_or(Verdict::Kept, |_| Verdict::NotHeld)) }
+                );
+            }
+            Operation::CheckoutExpecting { round, items, .. }
+                if round == self.round && items != digest_of(&shown) =>
+            {
+                assert_eq!(outcome, plain(Verdict::Changed))
+            }
+            Operation::Checkout { round, shopper } | Operation::CheckoutExpecting { round, shopper, .. }
+                if round == self.round =>
+            {
                 let receipt = outcome.receipt.unwrap();
                 assert_eq!(
                     outcome,
@@ -78,7 +96,9 @@ impl Decided {
                 );
                 self.round += 1;
             }
-            Operation::Checkout { .. } => assert_eq!(outcome, plain(Verdict::Lost)),
+            Operation::Checkout { .. } | Operation::CheckoutExpecting { .. } => {
+                assert_eq!(outcome, plain(Verdict::Lost))
+            }
             Operation::Erase => {
                 assert_eq!(outcome, plain(Verdict::Erased));
                 self.claims.clear();
@@ -99,7 +119,17 @@ fn verdicts_follow_from_the_log_and_no_edit_ends_a_claim() {
         let (delta, agreed) = (list.delta(), list.shown());
         list.plain(*edits.choose(r).unwrap());
         let buffer = &mut Vec::new();
-        let operation = match r.random_range(0..10) {
+        let operation = match r.random_range(0..12) {
+            10 => Operation::CheckoutExpecting {
+                shopper,
+                round: decided.round + r.random_range(0..2),
+                items: digest_of([&agreed, &list.shown()].choose(r).unwrap()),
+            },
+            11 => Operation::Keep {
+                items: Names::pack(&[item, "tea"][..r.random_range(1..3)], buffer),
+                shopper,
+                for_s: None,
+            },
             0 => Operation::Checkout { shopper, round: decided.round + r.random_range(0..2) },
             1..4 => Operation::Release { item, shopper },
             4 => Operation::ClaimAll {
@@ -141,6 +171,15 @@ fn a_list_shows_when_its_claims_end_with_or_without_fields_and_a_receipt_does_no
 
         let (_, view) = take(Operation::Release { item: "milk", shopper: "ann" });
         assert_eq!(Vec::from_iter(View::decode(&view).unwrap().claim_ends()), [("tea", 1000)]);
+        let mut keep = |items: &[&str], for_s| {
+            let (for_s, buffer) = (std::num::NonZero::new(for_s), &mut Vec::new());
+            let (_, view) =
+                take(Operation::Keep { items: Names::pack(items, buffer), shopper: "ann", for_s });
+            format!("{:?}", Vec::from_iter(View::decode(&view).unwrap().claim_ends()))
+        };
+        assert_eq!(keep(&["tea", "milk"], 9), r#"[("tea", 1000)]"#);
+        assert_eq!(keep(&["tea", "eggs"], 9), r#"[("eggs", 9000), ("tea", 9000)]"#);
+        assert_eq!(keep(&["eggs"], 0), r#"[("tea", 9000)]"#);
         let (outcome, _) = take(Operation::Checkout { shopper: "ann", round: 0 });
         assert_eq!(Outcome::decode(&outcome).unwrap().receipt.unwrap().claim_ends().len(), 0);
     }

@@ -55,6 +55,7 @@ fn single(path: &str) -> Option<Decode<Call>> {
         "Lists/Unset" => |bytes| door::decode(bytes).map(Call::Unset),
         "Lists/Batch" => |bytes| door::decode(bytes).map(Call::Batch),
         "Lists/Claim" => |bytes| door::decode(bytes).map(Call::Claim),
+        "Lists/Keep" => |bytes| door::decode(bytes).map(Call::Keep),
         "Lists/Release" => |bytes| door::decode(bytes).map(Call::Release),
         "Lists/Checkout" => |bytes| door::decode(bytes).map(Call::Checkout),
         "Lists/Erase" => |bytes| door::decode(bytes).map(Call::Erase),

@@ -2,14 +2,16 @@
 //!
 //! Only their shape is judged here. What the values may be is the same for both, in `call`.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use trellis_api::request::Call;
 use trellis_api::{
     AddRequest, BatchEdit, BatchRequest, ChangeRequest, CheckoutRequest, ClaimRequest, CounterAddRequest,
-    CounterJoinRequest, CounterResetRequest, CounterTakeRequest, Error, JoinRequest, Op, PutRequest,
-    ReleaseRequest, RemoveRequest, SetRequest, UnsetRequest,
+    CounterJoinRequest, CounterResetRequest, CounterTakeRequest, Error, Expected, Item, JoinRequest,
+    KeepRequest, Op, PutRequest, ReleaseRequest, RemoveRequest, SetRequest, UnsetRequest,
 };
 
 use crate::call;
@@ -99,7 +101,7 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
         "batch" => {
             Call::Batch(read_edit!(body => BatchRequest, list, edits: Vec<Box<RawValue>> = batch(&edits)?))
         }
-        "claim" => {
+        "claim" | "keep" => {
             read_body!(
                 body => id, token, item: Option<String>, items: Option<Vec<String>>, shopper: String,
                 for_s: Option<u32>, sync: Option<Sync>, brief: Option<bool>
@@ -110,7 +112,12 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
                 _ => return Err(call::item_or_items()),
             };
             let (sync, brief) = manner(sync, brief);
-            Call::Claim(ClaimRequest { list, id, token, item, items, shopper, for_s, sync, brief })
+            match verb {
+                "claim" => {
+                    Call::Claim(ClaimRequest { list, id, token, item, items, shopper, for_s, sync, brief })
+                }
+                _ => Call::Keep(KeepRequest { list, id, token, item, items, shopper, for_s, sync, brief }),
+            }
         }
         "release" => {
             read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);
@@ -118,9 +125,14 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
             Call::Release(ReleaseRequest { list, id, token, item, shopper, sync, brief })
         }
         "checkout" => {
-            read_body!(body => id, token, shopper: String, round: u64, sync: Option<Sync>, brief: Option<bool>);
+            read_body!(
+                body => id, token, shopper: String, round: u64, expect: Option<BTreeMap<String, i64>>,
+                sync: Option<Sync>, brief: Option<bool>
+            );
+            let item = |(name, quantity)| Item { name, quantity };
+            let expect = expect.map(|items| Expected { items: items.into_iter().map(item).collect() });
             let (sync, brief) = manner(sync, brief);
-            Call::Checkout(CheckoutRequest { list, id, token, round, shopper, sync, brief })
+            Call::Checkout(CheckoutRequest { list, id, token, round, shopper, sync, brief, expect })
         }
         "erase" => {
             read_body!(body => id, token, sync: Option<Sync>, brief: Option<bool>);
@@ -130,7 +142,7 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
         "join" => Call::Join(JoinRequest { list, token: parse::<Tokens>(body)?.token }),
         _ => {
             return Err(invalid(
-                "a list takes add, change, set, remove, put, unset, batch, claim, release, checkout, erase and join; use one",
+                "a list takes add, change, set, remove, put, unset, batch, claim, keep, release, checkout, erase and join; use one",
             ));
         }
     })
@@ -156,8 +168,9 @@ pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call,
             })
         }
         "take" => {
-            read_body!(body => id, token, amount: i64, sync: Option<Sync>);
-            Call::CounterTake(CounterTakeRequest { counter, id, token, amount, sync: manner(sync, None).0 })
+            read_body!(body => id, token, amount: i64, exact: Option<bool>, sync: Option<Sync>);
+            let (sync, exact) = (manner(sync, None).0, exact.unwrap_or(false));
+            Call::CounterTake(CounterTakeRequest { counter, id, token, amount, sync, exact })
         }
         "reset" => {
             read_body!(body => id, token, sync: Option<Sync>);

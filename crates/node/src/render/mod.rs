@@ -209,6 +209,8 @@ fn write_outcome<'a>(
         list::Verdict::Released => Verdict::Released,
         list::Verdict::NotHeld => Verdict::NotHeld,
         list::Verdict::Erased => Verdict::Erased,
+        list::Verdict::Changed => Verdict::Changed,
+        list::Verdict::Kept => Verdict::Kept,
     };
     fields.message(field, |fields| {
         fields.number(1, verdict as u64);

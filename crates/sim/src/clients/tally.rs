@@ -27,7 +27,7 @@ impl CounterSession {
     }
 
     /// The action, and the amount if it is an addition.
-    pub fn next(&mut self, id: RequestId, dice: &mut Dice) -> (Action, i64) {
+    pub fn next(&mut self, id: RequestId, takes_exactly: bool, dice: &mut Dice) -> (Action, i64) {
         if let Some(action) = self.in_doubt.clone().filter(|_| dice.chance(0.8)) {
             return (action, 0);
         }
@@ -35,6 +35,7 @@ impl CounterSession {
         let amount = dice.within(1000..=1_000_000) as i64;
         let operation = match dice.within(0..=59) {
             0 => counter::Operation::Reset,
+            1..=3 if takes_exactly => counter::Operation::TakeExactly(10 * amount as u64),
             1..=4 => counter::Operation::Take(amount as u64),
             5..=12 => return (Action::Read, 0),
             _ => return (Action::edit(id, counter::Edit::Add(amount).encode()), amount),
@@ -86,6 +87,17 @@ impl Books {
                 let first = self.orders.entry(outcome.id).or_default().get_or_insert_with(|| outcome.clone());
                 let is_same = *first == Outcome { unheard: first.unheard, ..outcome.clone() };
                 demand!(is_same, "a counter's outcome changed", "{first:?}\n{outcome:?}");
+                if let Action::Order { operation, .. } = action
+                    && let Ok(counter::Operation::TakeExactly(wanted)) = counter::Operation::decode(operation)
+                    && let Ok(counter::Outcome { taken, left }) = counter::Outcome::decode(&outcome.bytes)
+                {
+                    let due = if taken + left >= wanted as i64 { wanted as i64 } else { 0 };
+                    demand!(
+                        taken == due,
+                        "an exact take got another amount",
+                        "{taken} of {wanted}, leaving {left}"
+                    );
+                }
             }
             _ => {}
         }

@@ -42,8 +42,19 @@ pub fn request_of(call: &Call, new_id: impl FnOnce() -> RequestId) -> (Key, Toke
             let release = Operation::Release { item: &it.item, shopper: &it.shopper };
             (&it.list, &it.token, order(&it.id, release, it.sync(), it.brief))
         }
+        Call::Keep(it) => {
+            let (for_s, buffer) = (it.for_s.and_then(std::num::NonZero::new), &mut Vec::new());
+            let keep =
+                Operation::Keep { items: list::Names::pack(&it.items, buffer), shopper: &it.shopper, for_s };
+            (&it.list, &it.token, order(&it.id, keep, it.sync(), it.brief))
+        }
         Call::Checkout(it) => {
-            let checkout = Operation::Checkout { shopper: &it.shopper, round: it.round };
+            let (shopper, round) = (it.shopper.as_str(), it.round);
+            let checkout = it.expect.as_ref().map_or(Operation::Checkout { shopper, round }, |sorted| {
+                let items =
+                    list::ItemsDigest::of(sorted.items.iter().map(|it| (it.name.as_str(), it.quantity)));
+                Operation::CheckoutExpecting { shopper, round, items }
+            });
             (&it.list, &it.token, order(&it.id, checkout, it.sync(), it.brief))
         }
         Call::Erase(it) => (&it.list, &it.token, order(&it.id, Operation::Erase, it.sync(), it.brief)),
@@ -246,6 +257,8 @@ fn outcome_from(key: &Key, outcome: &Outcome) -> Result<api::Outcome, Malformed>
         list::Verdict::Released => api::Verdict::Released,
         list::Verdict::NotHeld => api::Verdict::NotHeld,
         list::Verdict::Erased => api::Verdict::Erased,
+        list::Verdict::Changed => api::Verdict::Changed,
+        list::Verdict::Kept => api::Verdict::Kept,
     };
     Ok(api::Outcome {
         verdict: verdict.into(),
