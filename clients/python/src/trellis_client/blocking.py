@@ -2,7 +2,14 @@
 
 import functools
 import sys
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Mapping
+from collections.abc import (
+    AsyncGenerator,
+    Callable,
+    Coroutine,
+    Generator,
+    Iterable,
+    Mapping,
+)
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from .background import run, start
