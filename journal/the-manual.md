@@ -14,7 +14,7 @@ The pages on performance and testing were mostly past runs, and named 17 commits
 | Drop the rare cases | No. Each is a limit of a promise, or a step that avoids a second winner |
 | Symptom, trigger, remedy, and a page for each reader | Chosen. It makes the pages longer |
 
-Recovery is now numbered steps, with its reference in two pages of their own. What only a library's author needs left the clients' page.
+Recovery is now numbered steps, with its reference in two pages of their own. What only a library's author needs left the clients' page and the API's.
 Past runs went to [figures-of-earlier-formats](figures-of-earlier-formats.md), [long-checks](long-checks.md) and [audits](audits.md). The manual keeps every target, and says which were missed.
 
 ## How it was checked

@@ -12,7 +12,7 @@ With six cuts of the leader in one run, it came back in two runs of six, both ti
 3. The `remove` goes to south, which lacks edits under that vector, and says `stale_token`. The library sends it again with the fresh token, and south takes it 3 ms later.
 
 **Why the store is right.** South cannot know that those edits are of other items. If one were an add of this item, the claim may or may not have counted it, and so neither taking nor leaving it would be safe.
-[The API](../../docs/api.md#sessions) says both that such a token cannot tell, and that a replica refuses which lacks others' edits that the token needs and has not seen.
+The manual says both that such a token [cannot tell](../../docs/api.md#what-a-session-has-seen), and that [a replica refuses](../../docs/writing-a-client.md#sending-only-a-part-of-a-token) which lacks others' edits that the token needs and has not seen.
 The checker knew neither, and looked only for an unseen increase of the same item.
 
 **The checker's rule now** (`crates/check/src/list/staleness.rs`). `stale_token` and `token_too_old` are also justified if all of this holds:

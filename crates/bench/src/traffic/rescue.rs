@@ -2,7 +2,7 @@
 //!
 //! After `session_unreachable`, each edit that the session has made since its last ordered operation is sent again to
 //! the region that refused, with `answered`. The call is then repeated under the tokens of the new copies.
-//! See "A stranded session" in docs/api.md.
+//! See "Rescuing a stranded session" in docs/writing-a-client.md.
 
 use trellis_api::ErrorCode;
 use trellis_api::request::Call;
