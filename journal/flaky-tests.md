@@ -44,3 +44,21 @@ If that falls while an attempt is under way, the client cannot know its fate, so
 The suite now allows that once for a row, if the call lasted to its deadline. The next 30 runs of the row must then all end in the refusal.
 A first form took any one refusal in five more runs. A review showed that a client which wrongly says Unknown half of the time then nearly always passed.
 A second review measured the present form with eight runs, and worked out that with 30 it keeps 96% of the original's catches of a client that is wrong one time in ten. [The libraries now avoid that attempt](bugs/last-attempt-turned-a-refusal-into-doubt.md), and the allowance is gone.
+
+## A search that found nothing
+
+2027-01-10. CI had failed twice running, each time on one rare failure, so the tests with random traffic and faults were repeated on eight busy cores.
+They ran on `b9bf9bc8` and then on `d08950cb`, with `--profile quick`.
+
+| Tests | Runs | Failures |
+|---|---|---|
+| The scenarios' commands and bounds, among them 28 runs of `faults` and 29 of `operator` | 182 | 0 |
+| `clients/conformance/faults.py`, with all three clients | 20 | 0 |
+| 211 end-to-end tests, one to four times each | 467 | 0 |
+
+**What that does not show.** Most scenarios ran only 6 to 16 times, so one that fails once in twenty runs could well have passed. CI's build has debug assertions and other timing.
+The scenarios' bounds have room: `rescued_calls` was 39 to 47 against a bound of 5, cold loads 125 to 130 against 60, and the kinds of fault 23 to 29 against 10.
+
+**A failure now says more.** The last one had been printed as one JSON string, nearly all tokens, and its history was deleted.
+The checker now calls long tokens `T1`, `T2` and so on, and spells them out after the proof. `scripts/test` repeats the proof in its summary.
+A scenario that breaks a promise keeps its history and logs.
