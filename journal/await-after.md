@@ -27,7 +27,7 @@ Keeping the old way for that time would have kept both wrong answers and all the
 
 After `stale_token` a caller reads and repeats its call, and a library gave that the newer token. If `set 9` has named `set 2` meanwhile, each has then seen the other, and the item vanishes.
 
-- **The count** makes such a removal *void*: it takes nothing, if it has seen an edit that has it in its `after`, and both reach what it leaves. A copy under its first token keeps its sight, since the later edit may have seen less.
+- **The count** makes such a removal *void*: it takes nothing, if it has seen an edit that has it in its `after`, and both reach what it leaves. A `remove` is [judged field by field](bugs/void-remove-leaves-fields.md). A copy under its first token keeps its sight, since the later edit may have seen less.
   A long item is counted anew when the later edit comes second. A collection or an erase marks a void removal as such, since the later edit may be dropped first.
 - **The library** keeps the first copy for good, and reports `token_too_old` where that stays stale. `replays-10` has this history.
 

@@ -7,7 +7,6 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 
 Each says what is left, and whether a fix for that has been tried.
 
-- [A void remove leaves the fields that it had seen](void-remove-leaves-fields.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](busy-lists-fill-memory.md)
 - [Lost edits were reported where none was lost](false-alarm-of-lost-edits.md)
@@ -64,6 +63,7 @@ Each says what is left, and whether a fix for that has been tried.
 
 Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone), and name code and tests that went with those.
 
+- [A void remove leaves the fields that it had seen](void-remove-leaves-fields.md)
 - [A second checkout during a heal loses a part of a decrease](partly-displaced-decrease-was-spent.md)
 - [The repeat of a call that timed out behind the outbox missed the queued edit](waiting-call-missed-the-queued-edit.md)
 - [Two imports missed a repeat that both folders had collected](two-imports-missed-a-repeat.md)

@@ -10,11 +10,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::binding::{NewBinding, Order};
-use super::blanked::is_blanked;
+use super::blanked::{is_blanked, is_same_field};
 use super::count::{Context, Fate};
 use super::long::Long;
 use super::pile::Judged;
-use super::row::{Row, Rows, unpack};
+use super::row::{Kind, Row, Rows, unpack};
 use super::settled::Left;
 use super::sum::is_made;
 use super::work::ROW_READ;
@@ -97,7 +97,8 @@ pub(super) fn followed<'a>(row: &Row<'a>) -> impl Iterator<Item = EditId> + use<
 }
 
 /// Whether the removal was bound anew, under a token that has seen `later`, which [follows](followed) it and takes what it leaves.
-/// Each would take the other, and the item would vanish. So the removal is *void*: it takes nothing, not even what followed `later`.
+/// Each would take the other, and the item would vanish. So the removal is *void*: it [spares] its field, even what followed `later`.
+/// A `remove` is judged for the quantity alone. Any other field that it leaves has a put, with a verdict of its own.
 ///
 /// An erase has the last word on the removals that it finds agreed, so nothing voids a mask.
 ///
@@ -110,8 +111,8 @@ pub(super) fn voids<'a>(
 ) -> bool {
     let are_both_over = |left: Row| {
         (left.id, left.dot) == (removal.id, removal.dot)
-            && left.kind.can_stand()
-            && [removal, later].iter().all(|it| it.kind.reaches(it.field, left.field))
+            && leaves(removal, &left)
+            && later.kind.reaches(later.field, left.field)
     };
     !cx.is_masked
         && later.id != removal.id
@@ -119,6 +120,18 @@ pub(super) fn voids<'a>(
         && followed(later).any(|id| id == removal.id)
         && cx.covers(removal.binding, later)
         && parts.any(are_both_over)
+}
+
+/// Whether that part of the removal's copy can stand in the removal's own field.
+fn leaves(removal: &Row, part: &Row) -> bool {
+    part.kind.can_stand() && is_same_field(removal.field, part.field)
+}
+
+/// Whether the `void` removal keeps `by` from taking rows of this field: it is `by`, or a put that follows `by` in its batch.
+pub(super) fn spares(void: &Row, by: &Row, field: &[u8]) -> bool {
+    (void.id, void.dot) == (by.id, by.dot)
+        && (void.part == by.part || void.kind == Kind::Put)
+        && is_same_field(void.field, field)
 }
 
 /// The indexes of the removals that are marked as void, or that another of these rows [voids], in order.
@@ -163,9 +176,7 @@ impl Verdicts {
             let parts = || copy.iter().map(|it| &it.0).filter(|it| !is_made(it));
             for row in parts().filter(|it| it.kind.is_removal() && !it.binding.is_empty() && is_voidable(it))
             {
-                let leaves_any =
-                    parts().any(|it| it.kind.can_stand() && row.kind.reaches(row.field, it.field));
-                if leaves_any && !void.contains(&key(row)) && may_see_more(row) {
+                if parts().any(|it| leaves(row, it)) && !void.contains(&key(row)) && may_see_more(row) {
                     open.insert(key(row));
                 }
             }
@@ -175,7 +186,11 @@ impl Verdicts {
 
     /// The binding of a void removal that has no mark yet.
     pub fn mark(&self, row: &Row) -> Option<NewBinding> {
-        self.void.contains(&(row.dot, row.part)).then(|| row.binding.with_void(true))?
+        self.is_void(row).then(|| row.binding.with_void(true))?
+    }
+
+    pub fn is_void(&self, row: &Row) -> bool {
+        self.void.contains(&(row.dot, row.part))
     }
 
     /// Whether it is a part of a copy with an open removal. The rule needs them all.

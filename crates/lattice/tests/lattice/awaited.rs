@@ -411,12 +411,45 @@ fn an_erased_edit_stops_waiting_once_the_awaited_one_has_come() {
     assert_eq!(west.object.garbage(), Garbage::None);
 }
 
-/// The later `set` voids the whole `remove`, though it replaces only the quantity. Seed 71164 of `rebound_edits` has this.
+/// Seed 71164 of `rebound_edits` has the first case.
 #[test]
-fn known_issue_a_void_remove_leaves_the_fields_that_it_had_seen() {
-    let mut west = Replica::list_of_format_6(1);
-    west.plain(put("old"));
-    send(&mut west, &awaiting(2, set(3))).unwrap();
-    send(&mut west, &sealed(1, &[REMOVE, set(2)])).unwrap();
-    assert_eq!((west.shown().quantity("milk"), west.shown().fields.len()), (3, 1));
+fn a_repeated_remove_spares_only_the_fields_in_which_it_is_replaced() {
+    let aisle = Edit::Put { item: Some("milk"), field: "aisle", text: "old" };
+    let cases: [(&[Edit], _, _, &[&str]); 4] = [
+        (&[REMOVE, set(2)], set(3), 3, &[]),
+        (&[REMOVE, add(2), put("earlier")], set(3), 3, &["earlier"]),
+        (&[REMOVE, add(2), put("earlier")], put("later"), 2, &["later"]),
+        (&[REMOVE, put("earlier")], put("later"), 0, &["later"]),
+    ];
+    for (earlier, later, quantity, texts) in cases {
+        for (padding, order) in
+            [1, 600].into_iter().flat_map(|it| [(it, [0, 1, 2]), (it, [2, 1, 0]), (it, [2, 0, 1])])
+        {
+            let [mut old, mut west, mut east, mut list] = [1, 2, 3, 4].map(Replica::list_of_format_6);
+            (0..padding).for_each(|_| _ = list.plain(add(1)));
+            [put("old"), aisle].into_iter().for_each(|edit| _ = old.plain(edit));
+            let mut token = old.read(Token::default()).unwrap();
+            token.join(&list.read(Token::default()).unwrap());
+            west.submit(&awaiting(2, later), &token).unwrap();
+            token.join(&west.read(Token::default()).unwrap());
+            east.submit(&sealed(1, earlier), &token).unwrap();
+            for at in order {
+                list.merge([&old, &west, &east][at]);
+                if padding == 1 {
+                    collect_on(&mut list, 0);
+                }
+            }
+            for _ in 0..4 {
+                let shown = list.shown();
+                let shown =
+                    (shown.quantity("milk"), Vec::from_iter(shown.fields.values().map(String::as_str)));
+                assert_eq!(
+                    shown,
+                    (quantity, texts.to_vec()),
+                    "{earlier:?}, then {later:?}, in order {order:?}"
+                );
+                collect_on(&mut list, 0);
+            }
+        }
+    }
 }

@@ -200,6 +200,15 @@ fn unread_runs(seed: u64) -> (World, Vec<Step>) {
 
 /// A session hears few answers, so its edits await each other. It reads, and repeats them under its newer tokens.
 fn rebound_edits(seed: u64) -> (World, Vec<Step>) {
+    draw_rebound_edits(seed, false)
+}
+
+/// The same, but many edits are batches that remove the item and fill it again.
+fn rebound_batches(seed: u64) -> (World, Vec<Step>) {
+    draw_rebound_edits(seed, true)
+}
+
+fn draw_rebound_edits(seed: u64, refills: bool) -> (World, Vec<Step>) {
     let r = &mut SmallRng::seed_from_u64(seed);
     let world = World::new(list::KIND, 4, 2, *[0, 1, 256].choose(r).unwrap());
     let mix = Mix {
@@ -213,7 +222,11 @@ fn rebound_edits(seed: u64) -> (World, Vec<Step>) {
     let (mut steps, mut own, mut made) = (vec![], vec![], 0);
     for _ in 0..r.random_range(12..40) {
         let (at, millis) = (r.random_range(0..4), 50 + made as u64);
-        let parts = (0..*[1, 1, 1, 3].choose(r).unwrap()).map(|_| mix.part(r)).collect();
+        let mut parts = Vec::from_iter((0..*[1, 1, 1, 3].choose(r).unwrap()).map(|_| mix.part(r)));
+        if refills {
+            let put = Op::Put(["note", "aisle"].choose(r).unwrap(), ["a", "b", "c"].choose(r).unwrap());
+            parts.splice(0..0, [Op::Remove, put].into_iter().filter(|_| r.random()).map(|op| ("milk", op)));
+        }
         match *Vec::from_iter(0..weights.len()).choose_weighted(r, |it| weights[*it]).unwrap() {
             1 if !own.is_empty() => {
                 let (request, newer_token) = (*own.choose(r).unwrap(), r.random_ratio(3, 4));
@@ -414,6 +427,11 @@ fn an_awaited_edit_that_is_repeated_under_a_newer_token_shows_what_the_oracle_sa
     };
     let voids = (0..1000).filter(has_void_removal).count();
     assert!(voids > 50, "too tame: {voids}");
+}
+
+#[test]
+fn a_batch_that_is_repeated_under_a_newer_token_shows_what_the_oracle_says() {
+    search(rebound_batches, Formats::Six, 5000);
 }
 
 /// Three replicas and one item. Replicas that no step has named yet are alike, so only the first of them is tried.

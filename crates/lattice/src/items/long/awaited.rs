@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use super::Source;
-use super::tally::{Tally, dots_under};
+use super::tally::{FIELDS, FIRST_DOT, Tally, dots_under};
+use super::update::Update;
 use crate::EditId;
-use crate::items::awaited::{followed, voids};
-use crate::items::row::Row;
+use crate::items::awaited::{followed, spares, voids};
+use crate::items::row::{Kind, Row};
 use crate::items::tree::Only;
+use crate::items::work::ROW_COUNTED;
 
 impl Tally {
     /// Says whether the copy of this new removal voids one that has been counted. All its removals follow the same edits.
@@ -43,11 +45,53 @@ impl Tally {
         removal.binding.order().is_void || self.awaiting(source, removal.id).any(voids_it)
     }
 
+    /// Whether the `remove` is void, or a put of its batch is.
+    pub(super) fn spares_any(&self, source: Source, remove: &Row) -> bool {
+        let is_void = |part: Row| spares(&part, remove, part.field) && self.is_void(source, &part);
+        if remove.batch == 0 { is_void(*remove) } else { source.rows_at(remove.dot).any(is_void) }
+    }
+
+    fn takes_put(&self, source: Source, remove: &Row, put: &Row) -> bool {
+        source.cx.work.add(ROW_COUNTED);
+        remove.id != put.id
+            && source.cx.covers(remove.binding, put)
+            && !source
+                .rows_at(remove.dot)
+                .any(|it| spares(&it, remove, put.field) && self.is_void(source, &it))
+    }
+
+    pub(super) fn is_taken_by_a_sparing_remove(&self, source: Source, put: &Row) -> bool {
+        let mut is_taken = false;
+        self.sparing.visit(&(..), |run| {
+            let mut removes = run.iter().filter_map(|Only((dot, part))| source.row(*dot, *part));
+            is_taken = is_taken || removes.any(|it| self.takes_put(source, &it, put));
+        });
+        is_taken
+    }
+
     /// Nothing else gives back what a removal has taken.
     pub(super) fn count_anew(&mut self, source: Source) {
         let mut dots = BTreeSet::new();
         self.copies.visit(&(..), |copies| dots.extend(copies.iter().map(|it| it.0.1)));
         *self = Self { awaiting: std::mem::take(&mut self.awaiting), ..Self::default() };
         self.extend(source, dots.into_iter().flat_map(|dot| source.rows_at(dot)));
+    }
+}
+
+impl Update<'_, '_> {
+    /// For a `remove` that [spares any](Tally::spares_any).
+    pub(super) fn remove_sparingly(&mut self, remove: &Row) {
+        let (source, mut puts) = (self.source, Vec::new());
+        if !self.tally.is_void(source, remove) {
+            self.remove_by(&Row { kind: Kind::Set, ..*remove });
+        }
+        self.tally.sparing.insert(Only((remove.dot, remove.part)));
+        self.tally.standing.visit(&((*FIELDS.start(), FIRST_DOT, 0)..), |run| {
+            puts.extend(run.iter().filter_map(|it| source.row(it.dot, it.part)));
+        });
+        puts.retain(|put| self.tally.takes_put(source, remove, put));
+        for put in puts {
+            self.tally.entry_of(&put).into_iter().for_each(|entry| self.spend(entry));
+        }
     }
 }
