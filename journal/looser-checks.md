@@ -127,6 +127,12 @@ Read up to 6837b54f. No older test or checker that others changed is looser. The
 - **`refix-67` and `refix-86` are expected failures again,** as they were, since their fixes were undone. The new search `known_issue_changes_add_up_though_their_adds_come_over_many_rounds` became one too, and so can no longer show another miscount in such histories.
 
 **`stale_token` and `token_too_old` may follow a blurred token** (`crates/check/src/list/staleness.rs`). [The old rule forbade a refusal that the API promises](bugs/blurred-token-at-a-lagging-replica.md).
+A second reader held 04e99b08 against `docs/api.md` of 3192f28e. **Justified in part.** That text allows `stale_token` for any item at a replica which lacks edits that the token needs and has not seen, and either code for an item that is blurred. The rule was wider in two ways, and both are **taken back**:
+
+- At a lagging replica it allowed `token_too_old` for any item. The store does give that, so it is now a known issue, which the checker reports.
+- Beyond 32 items it counted every claim as blurred, though a token keeps the last 32. It still does after a join, since a history does not show which of them that has put last.
+
+It also cannot see whether a node still had a step in memory, or what a replica had merged, and so allows what either might explain. For a decrease of a blurred item, an unseen decrease passes as a cause, though the store refuses only for an increase.
 
 ## The last collections of the lattice's histories
 

@@ -7,6 +7,7 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 
 Each says what is left, and whether a fix for that has been tried.
 
+- [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](busy-lists-fill-memory.md)
 - [Lost edits were reported where none was lost](false-alarm-of-lost-edits.md)
@@ -81,7 +82,6 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [After a store was emptied, a remove took another tab's add](numbers-collided-after-an-emptied-store.md)
 - [A list's next retirement hid a lost one](next-retirement-hid-a-lost-one.md)
 - [The token of `stale_token` was itself called too old](fresh-token-blurred-its-own-item.md)
-- [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [A token from before an accepted loss took later adds, or waited for ever](token-from-a-lost-history.md)
 - [A token of format 4 needed an edit that its session never read](old-token-needed-an-unread-edit.md)
 - [At an old disk, a repeated add shows beside the `set` that had seen it](repeat-at-an-old-disk-escapes-a-set.md)

@@ -17,17 +17,23 @@ The checker knew neither, and looked only for an unseen increase of the same ite
 
 **The checker's rule now** (`crates/check/src/list/staleness.rs`). `stale_token` and `token_too_old` are also justified if all of this holds:
 
-- The token may be blurred. Since its last list it has taken in a `brief` claim behind `shown.`, or such claims of over 32 items.
+- The token may be blurred. Since its last list it has taken in a `brief` claim behind `shown.`, or such claims of over 32 items. Unless tokens were joined, the claims of the last 32 are not blurred.
 - Some edit was sent before that claim's answer, and the token has not surely seen it.
 - That edit is of an item which both the claim and the refused edit are about. Or the refusing replica may lack it: another replica answered the claim, and this one had not acknowledged the edit's only copy.
+- For `token_too_old`, the refused edit takes from an item of that claim.
 
 The other ways to a blurred token, such as 256 interrupted runs of a session's edits, justify nothing new. No run has needed that.
 
 **The needless refusal.** Holding the store to that rule showed that it also refused if the replica lacked only the session's own edits. The token's spans name those, so nothing is in doubt.
 It now takes such a removal (`check_blur` in `crates/lattice/src/items/unread.rs`).
 
-**What stays.** By reading: a token has one filter of items for its own edits and for what is blurred. So an `only_seen` removal of another item that the session has edited can get `token_too_old`, if that item has unseen edits under the vector.
-The checker would report that at a replica which lacks nothing. Two filters would change the token's encoding.
+**What stays.** A token has one filter of 64 bits for the items of its own edits and for those that are blurred. So an `only_seen` removal of an item that is not blurred can get `token_too_old`,
+if the session has edited it, or it shares a bit with such an item. It must have unseen edits under the vector, or the replica must lack some. The checker reports both. Two filters would change the token's encoding, and were not tried.
+`known_issue_a_token_that_is_blurred_for_one_item_is_too_old_for_another` shows both.
+
+By reading, only `hot-list` has `brief` claims and removals in one session, and the simulator's seeds send no `shown.`. In `hot-list` nobody else edits a removed item, so the first case cannot come.
+The second can, though no run has shown it. The library says `only_seen` after `stale_token`, when the fresh token covers the blur, and when it repeats a removal that is in doubt.
+So a removal whose token is already blurred must end in doubt at one replica, and be repeated at another that lags.
 
 **Tests.** `a_blurred_token_is_refused_only_for_an_edit_of_its_item_or_one_that_the_replica_may_lack` for the checker, and `a_blurred_token_is_refused_where_others_edits_are_lacking_but_not_for_its_own` for the store.
 To provoke the history, give `trellis bench scenarios/hot-list.toml` the test's settings, and `faults` that cut `$leader` off for 9 s of every 15.

@@ -193,7 +193,7 @@ impl<'a> Walk<'a> {
             _ => (refused.may_be_too_old(), "lacks too few edits for any to have been summed"),
         };
         let is_justified = is_justified
-            || blurred_answers(self.timeline, self.steps, index).any(|it| refused.may_depend_on(it));
+            || blurred_answers(self.timeline, self.steps, index).any(|it| refused.may_depend_on(it, code));
         report.demand(Promise::ErrorsJustified, is_justified, || {
             let givers = self.timeline.links[index].parents.iter().map(|&at| self.timeline.attempts[at]);
             (format!("`{}`, but the token {why_not}", code.name()), givers.take(3).chain([attempt]))

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use trellis_api::ErrorCode;
+
 use super::edits::{Edit, Edits, Kind};
 use super::knowledge::Knowledge;
 use super::steps::Steps;
@@ -13,7 +15,7 @@ use crate::history::{Answer, Attempt, Call, Text, Verdict};
 const MAX_ITEMS_TOLD: usize = 32;
 
 /// The `brief` claims behind the attempt's token of which that may be *blurred*: it cannot tell which edits they showed.
-/// Those are repeats that were sent behind `shown.`, or any if there are too many to keep. A list ends that.
+/// Those are repeats that were sent behind `shown.`, and those that there is no room to keep. A list ends that.
 pub fn blurred_answers<'a>(
     timeline: &Timeline<'a>,
     steps: &Steps,
@@ -27,16 +29,23 @@ pub fn blurred_answers<'a>(
         _ => false,
     };
     let (mut unvisited, mut repeats, mut since_list) = (BTreeSet::from([index]), BTreeSet::new(), Vec::new());
+    let mut has_join = false;
     while let Some(at) = unvisited.pop_last() {
         if !shows_list(at) {
             let link = &timeline.links[at];
             unvisited.extend(link.givers().chain(link.repeats_shown.iter().copied()));
             repeats.extend(link.repeats_shown.iter().copied());
             since_list.push(at);
+            has_join |= unvisited.len() > 1;
         }
     }
-    let told = BTreeSet::from_iter(since_list.iter().flat_map(|&at| items_told(timeline.attempts[at])));
-    since_list.retain(|at| told.len() > MAX_ITEMS_TOLD || repeats.contains(at));
+    // The newest claims are kept. A join may put any of them first.
+    let told_by = |at: &usize| items_told(timeline.attempts[*at]);
+    let mut told = BTreeSet::from_iter(since_list.iter().filter(|_| has_join).flat_map(told_by));
+    since_list.retain(|at| {
+        told.extend(told_by(at));
+        told.len() > MAX_ITEMS_TOLD || repeats.contains(at)
+    });
     since_list.into_iter().map(|at| timeline.attempts[at]).filter(|it| !items_told(it).is_empty())
 }
 
@@ -76,8 +85,8 @@ impl Refused<'_> {
     }
 
     /// Whether the result may depend on an edit of which that [blurred](blurred_answers) claim cannot tell.
-    /// A replica that lacks such an edit cannot know of which item it is.
-    pub fn may_depend_on(&self, claim: &Attempt) -> bool {
+    /// A replica that lacks such an edit cannot know of which item it is. Only `stale_token` may then meet an item that the claim did not tell.
+    pub fn may_depend_on(&self, claim: &Attempt, code: ErrorCode) -> bool {
         let is_in_doubt = |at: usize| {
             !self.run.precedes(claim.answered_us, self.edits.all[at].sent_us) && self.may_be_unseen(at)
         };
@@ -90,8 +99,10 @@ impl Refused<'_> {
             || self.run.had_failed_disk(self.attempt);
         let may_lack =
             |edit: &Edit| may_lag && (edit.copies > 1 || !edit.was_held_for(self.attempt, self.run));
+        let takes_told = self.takers().filter_map(Call::item).any(|it| told.contains(&it));
         self.slots().filter(is_told).any(|slot| self.may_stand(slot).any(is_in_doubt))
-            || self.edits.all.iter().enumerate().any(|(at, edit)| is_in_doubt(at) && may_lack(edit))
+            || (takes_told || code == ErrorCode::StaleToken)
+                && self.edits.all.iter().enumerate().any(|(at, edit)| is_in_doubt(at) && may_lack(edit))
     }
 
     /// The edits that the error's token must cover, since its replica had acknowledged them.
@@ -100,9 +111,12 @@ impl Refused<'_> {
         of_slots.filter(|&at| self.edits.all[at].was_held_for(self.attempt, self.run)).collect()
     }
 
+    fn takers(&self) -> impl Iterator<Item = &Call> {
+        self.attempt.call.parts().iter().filter(|part| Call::takes_away(part))
+    }
+
     fn slots(&self) -> impl Iterator<Item = usize> {
-        let takers = self.attempt.call.parts().iter().filter(|part| Call::takes_away(part));
-        takers.flat_map(|part| self.edits.slots_of(part))
+        self.takers().flat_map(|part| self.edits.slots_of(part))
     }
 
     fn may_stand(&self, slot: usize) -> impl Iterator<Item = usize> {

@@ -76,6 +76,8 @@ fn a_blurred_token_is_refused_only_for_an_edit_of_its_item_or_one_that_the_repli
                 ),
                 None,
             ),
+            (&format!("{eggs}; {repeat}; {}", stale.replace("milk", "tea")), None),
+            (&format!("{eggs}; {repeat}; {}", too_old.replace("milk", "tea")), needless),
             (&format!("{repeat}; {stale}"), needless),
             (&format!("{repeat}; {too_old}"), needless),
             (&format!("{repeat}; {eggs}; {stale}"), needless),
@@ -97,7 +99,10 @@ fn a_blurred_token_is_refused_only_for_an_edit_of_its_item_or_one_that_the_repli
     for (items, broken) in [(32, needless), (33, None)] {
         let claims =
             String::from_iter((0..items).map(|it| format!("ann east claim item-{it} brief -> absent\n")));
-        judge(&format!("ann west add milk 1 #a -> ok\n{eggs}\n{claims}"), &[(plain, broken)]);
+        let [oldest, kept] =
+            [0, 1].map(|it| format!("ann west remove item-{it} #r only_seen -> token_too_old"));
+        let endings = [(plain, broken), (&oldest, broken), (&kept, needless)];
+        judge(&format!("ann west add milk 1 #a -> ok\n{eggs}\n{claims}"), &endings);
     }
 }
 

@@ -120,6 +120,23 @@ fn a_blurred_token_is_refused_where_others_edits_are_lacking_but_not_for_its_own
     }
 }
 
+/// Only the eggs are blurred, so the removal could take Ann's milk and leave Bob's.
+#[test]
+fn known_issue_a_token_that_is_blurred_for_one_item_is_too_old_for_another() {
+    for (bobs_item, has_reached_west) in [("milk", true), ("tea", false)] {
+        let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list_of_format_6), Session::default());
+        let bobs = east.plain(add(bobs_item, 5));
+        has_reached_west.then(|| west.apply(&bobs));
+        ann.edit(&mut west, add("tea", 1)).unwrap();
+        west.plain(add("jam", 1));
+        ann.edit(&mut west, add("milk", 1)).unwrap();
+        assert!(ann.clone().edit(&mut west.clone(), REMOVE).is_ok());
+
+        ann.token.join(&Token::blurred(&[ItemKey::of(b"eggs")], &east.frontier().seen));
+        assert_eq!(ann.edit(&mut west, REMOVE), Err(Rejected::TokenTooOld), "{bobs_item}");
+    }
+}
+
 #[test]
 fn a_sessions_own_edits_of_a_long_item_are_neither_blurred_nor_summed_away_from_it() {
     let (mut west, mut ann) = in_turn(2000, "eggs");
