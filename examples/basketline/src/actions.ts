@@ -3,7 +3,7 @@
 import { type Decided, type Edit, type List, Refused, TrellisError, Unknown } from "trellis-client";
 import { hasEnded, noteClaimEnd } from "./claim-ends";
 import { type Item, nameOf } from "./model";
-import { noteRelease } from "./releases";
+import { noteKeep, noteRelease } from "./releases";
 import { client, outbox, session, settings } from "./trellis";
 
 export interface Notice {
@@ -38,15 +38,17 @@ const claimHasChanged =
   (list: List): boolean =>
     !list.items.has(key) || list.claims.get(key) !== holder || list.claimEnds.get(key) !== claimEnd;
 
+async function hold(verb: "claim" | "keep", key: string): Promise<Decided> {
+  const earliestEnd = Date.now() + 1000 * Number(seconds);
+  const decided = await session[verb](key, shopper, { forSeconds: Number(seconds) });
+  const end = decided.list?.claimEnds.get(key);
+  if (end && ["won", "kept"].includes(decided.outcome.verdict)) noteClaimEnd(end, earliestEnd);
+  return decided;
+}
+
 export const claim = ({ key, name, holder, claimEnd }: Item): Action =>
   order(
-    async () => {
-      const earliestEnd = Date.now() + 1000 * Number(seconds);
-      const decided = await session.claim(key, shopper, { forSeconds: Number(seconds) });
-      const end = decided.list?.claimEnds.get(key);
-      if (end && decided.outcome.verdict === "won") noteClaimEnd(end, earliestEnd);
-      return decided;
-    },
+    () => hold("claim", key),
     claimHasChanged(key, holder, claimEnd),
     ({ outcome: { verdict, holder, round, position } }) => {
       if (verdict === "absent") return { words: "That item is no longer on the list.", until: (list) => list.round > round };
@@ -57,6 +59,18 @@ export const claim = ({ key, name, holder, claimEnd }: Item): Action =>
         list.position >= position && (list.claims.get(key) !== holder || hasEnded(list.claimEnds.get(key), client.now()));
       return { words: `${nameOf(holder)} is already getting ${name}.`, until };
     },
+  );
+
+/** To release and claim again would let another shopper in between. */
+export const keep = ({ key, name, holder, claimEnd }: Item): Action =>
+  order(
+    () => {
+      noteKeep(key, claimEnd);
+      return hold("keep", key);
+    },
+    claimHasChanged(key, holder, claimEnd),
+    ({ outcome: { verdict, position } }) =>
+      verdict === "kept" ? undefined : { words: `You no longer have ${name}.`, until: (list) => list.position > position },
   );
 
 export const release = ({ key, holder, claimEnd }: Item): Action =>
@@ -71,13 +85,18 @@ export const release = ({ key, holder, claimEnd }: Item): Action =>
     claimHasChanged(key, holder, claimEnd),
   );
 
-/** It names the round that the shopper saw, so it cannot buy one that has begun since. */
-export const checkOut = (round: number): Action =>
-  order(
-    () => session.checkout(shopper, round),
-    (list) => list.round > round,
-    ({ outcome }) => (outcome.verdict === "lost" ? { words: "That shop is already over. Nothing more was bought." } : undefined),
+/** It names the round and the items that the shopper saw, so it cannot buy what has been added since. */
+export function checkOut({ round, items }: List): Action {
+  const until = (list: List) => list.round > round;
+  return order(
+    () => session.checkout(shopper, round, { expect: items }),
+    until,
+    ({ outcome: { verdict } }) => {
+      if (verdict === "lost") return { words: "That shop is already over. Nothing more was bought." };
+      if (verdict === "changed") return { words: "The list has just changed, so nothing was bought. Have another look.", until };
+    },
   );
+}
 
 /**
  * Ordered operations are never queued. The edits before them are sent first, so that they see those.

@@ -87,7 +87,7 @@ function App() {
         ) : (
           <footer>
             {count(items.length, "item")}, {claimed.length} claimed
-            <SlowButton class="primary" act={() => run(checkOut(list.round))}>
+            <SlowButton class="primary" act={() => run(checkOut(list))}>
               Check out
             </SlowButton>
           </footer>

@@ -4,7 +4,7 @@
 const KEY = "basketline/releases";
 const MAX_KEPT = 200;
 
-type Release = { id: string; key: string; claimEnd?: number };
+type Release = { id: string; key: string; claimEnd?: number; isOfAnyEnd?: boolean };
 const stored = (): Release[] => JSON.parse(localStorage.getItem(KEY) ?? "[]");
 
 function store(releases: Release[]): void {
@@ -13,11 +13,15 @@ function store(releases: Release[]): void {
   dispatchEvent(new Event("storage"));
 }
 
+/** The claims whose end a keep may have moved. Until the list shows that, a release cannot tell which end it is of. */
+const kept = new Set<string>();
+export const noteKeep = (key: string, claimEnd?: number): void => void kept.add(`${key} ${claimEnd}`);
+
 /** Gives the function to call if this try turns out to have had no effect. */
 export function noteRelease(release: Release): () => void {
-  store([...stored(), release]);
+  store([...stored(), { ...release, isOfAnyEnd: kept.has(`${release.key} ${release.claimEnd}`) }]);
   return () => store(stored().filter(({ id }) => id !== release.id));
 }
 
 export const mayBeReleased = (key: string, claimEnd?: number): boolean =>
-  stored().some((release) => release.key === key && release.claimEnd === claimEnd);
+  stored().some((release) => release.key === key && (release.isOfAnyEnd || release.claimEnd === claimEnd));

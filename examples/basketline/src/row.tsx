@@ -1,4 +1,4 @@
-import { type Action, claim, edit, release } from "./actions";
+import { type Action, claim, edit, keep, release } from "./actions";
 import { hasEnded, millisLeft } from "./claim-ends";
 import { Avatar, SlowButton, Text } from "./controls";
 import { useNow, useStored } from "./hooks";
@@ -24,6 +24,7 @@ export function Row({ item, round, isPending, isDuplicate, run }: Props) {
       <div class="texts">
         <Text class="name" label="Name" placeholder="Name" value={name} generation={round} save={saveName} />
         {isPending && <span class="tag pending">Not sent yet</span>}
+        {isMine && <MoreTime item={item} run={run} />}
         {isDuplicate && <span class="tag">Listed twice</span>}
         <Text
           class="note"
@@ -67,6 +68,17 @@ export function Row({ item, round, isPending, isDuplicate, run }: Props) {
       </button>
     </li>
   );
+}
+
+/** Only in a claim's second half, so that it never ends sooner than another page shows. */
+function MoreTime({ item, run }: Pick<Props, "item" | "run">) {
+  const wasReleased = useStored(() => mayBeReleased(item.key, item.claimEnd));
+  const isDue = millisLeft(item.claimEnd ?? Infinity, useNow()) < 500 * Number(settings.seconds);
+  return isDue && !wasReleased ? (
+    <SlowButton class="more" act={() => run(keep(item))}>
+      More time
+    </SlowButton>
+  ) : null;
 }
 
 /**

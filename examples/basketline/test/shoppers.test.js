@@ -392,6 +392,39 @@ test("a shopper whose release got no answer is not told that she has what anothe
   await claims(ann, "Milk");
 });
 
+test("a checkout buys nothing if the list has changed since the shopper looked", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Milk"]);
+  // At her own node, so that the checkout is sure to see it.
+  await ann.page.context().route("**/checkout", async (route) => {
+    const add = () =>
+      fetch(
+        route
+          .request()
+          .url()
+          .replace(/checkout$/, "add"),
+        { method: "POST", body: '{"item": "champagne"}' },
+      );
+    await eventually(async () => (await add()).ok, true);
+    await route.continue().catch(() => {});
+  });
+  await ann.insists(ann.page.getByRole("main"), "footer button", shows(ann.page, "nothing was bought"));
+  await ann.page.context().unrouteAll({ behavior: "wait" });
+  await bob.page.getByText("2 items, 0 claimed").waitFor();
+  await checksOut(ann);
+  await bob.page.getByText("2 items, checked out by Ann").waitFor();
+});
+
+test("a shopper gets more time for a claim, and another sees its new end", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Tea"]);
+  await claims(ann, "Tea");
+  assert.equal(await ann.page.getByText("More time").count(), 0);
+  // This page makes claims of two hours, so less than half of that is left.
+  const later = await shopper(t, { shopper: "Ann", region: "west", list: "basketline/party", seconds: 7200 });
+  await later.insists(later.row("Tea"), ".more", shows(bob.row("Tea"), /1[12]\d min left/));
+  await later.sees("Tea | 1 | You have it");
+  await later.page.getByText("More time").waitFor({ state: "hidden" });
+});
+
 test("a shopper whose release was refused still has the item", async (t) => {
   const [ann] = await coupleWith(t, ["Milk"]);
   await claims(ann, "Milk");
