@@ -5,7 +5,7 @@ that has the order's `tag`, the Unix times `sent_us` and `answered_us` around th
 `"answer": …`, or `"refused": code`, or `"unknown": id` with `last` and `token`. Answers have the shapes of the HTTP
 API, without tokens. An order may name a `session`, so that one process can have several.
 
-    open      kind, name, token. With nodes (nearest first; if only one, no other may be used) it makes a new client,
+    open      kind, name, token, perhaps copies. With nodes (nearest first; if only one, no other may be used) it makes a new client,
               from deadline, perhaps patience (or is_patient) and is_lazy (no node need be in reach), and for a secured
               cluster ca_file and credential, or a credential_file to read whenever it needs one. Else it uses the last
     token     the session's token

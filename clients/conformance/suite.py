@@ -413,6 +413,15 @@ class Conformance(Apps, Outages, Rehearsals):
                 after = driver.open(name, token=ann.token(), nodes=[demo.node("west")], deadline=PATIENCE)
                 self.assertEqual(after.read(ordered=True)["list"], {**before, **effect} if told == "answer" else before)
 
+    def test_an_edit_says_how_many_copies_it_has_and_is_taken_behind_a_cut(self):
+        ann, stock, id = self.open("east", copies=2), self.open("east", kind="counter", copies=2), self.open("east").new_id()
+        eventually("a second region has it", lambda: ann.add("milk", 1, id=id)["copies"] == 2)
+        eventually("a second region has it", lambda: stock.add(1)["copies"] == 2)
+        self.assertNotIn("copies", self.open("east").add("milk", 1, id=id))
+        self.disturb().cut("east")
+        self.assertEqual(ann.send(ann.prepare({"op": "add", "item": "milk"}))["copies"], 1)
+        self.shows(ann, {"milk": 2})
+
     def test_a_claim_that_won_is_found_and_settled_past_a_node_that_is_cut_off(self):
         self.post("east", "add", item="milk")
         self.reaches("west", {"milk": 1})

@@ -153,6 +153,7 @@ class Session:
         if "id" in body and "amount" not in body and len(tokens) < 8 and len(self.unread) < 12 and self.chance(0.3):
             tokens, earlier = self.last_read, [repeat for repeat in self.unread if items_of(repeat[1]) & items_of(body)]
             body |= {"after": [repeat[1]["id"] for repeat in earlier]} if earlier else {}
+        body |= {"copies": 2} if not self.shop.is_before_format_6 and self.chance(0.1) else {}
         again = body | {"only_seen": True} if takes(verb, body) else body
         copy, retry, is_in_doubt = body if self.chance(0.7) else again, body if self.shop.rush else again, True
         if self.chance(0.5 if self.shop.late_plain_copies and takes(verb, body) else 0.06):  # The first copy is held up, and the repeat overtakes it.

@@ -27,7 +27,7 @@ def perform(number, order):
                 clients["last"] = Client([node["http"] for node in order["nodes"]], **options)
             client = clients[number] = clients["last"]
             opening = client.counter if order["kind"] == "counter" else client.session
-            subjects[number] = opening(order["name"], token=order["token"])
+            subjects[number] = opening(order["name"], token=order["token"], copies=order.get("copies", 1))
             return {}
         case "token":
             return subject.token

@@ -19,7 +19,7 @@ async function perform(number, { op, args, options, ...order }) {
         const credential = order.credential_file ? () => readFileSync(order.credential_file, "utf8") : order.credential;
         lastClient = new Client(urls, { deadlineMs: order.deadline * 1000, patienceMs: order.patience && order.patience * 1000, credential, fetch });
       }
-      const subject = lastClient[order.kind === "counter" ? "counter" : "session"](order.name, { token: order.token });
+      const subject = lastClient[order.kind === "counter" ? "counter" : "session"](order.name, { token: order.token, copies: order.copies });
       sessions.set(number, { client: lastClient, subject });
       return {};
     }

@@ -49,9 +49,14 @@ export class Client {
     return this.#cluster.clock.now();
   }
 
-  /** A session on one list. With the `token` of an earlier one, it carries on from there. */
-  session(list: string, { token = "" } = {}): Session {
-    return new Session(this.#cluster, "list", list, token);
+  // Two copies let an edit outlive its region's disk. Off, since each edit then waits a round trip to the nearest
+  // region; use it where losing an edit matters more than that wait. See journal/two-copies.md.
+  /**
+   * A session on one list. With the `token` of an earlier one, it carries on from there. With `copies: 2`, its edits are
+   * answered once a second region has them on disk, or else after at most a second. Each answer's `copies` says which.
+   */
+  session(list: string, { token = "", copies = 1 } = {}): Session {
+    return new Session(this.#cluster, "list", list, token, copies);
   }
 
   /** Every list that is not empty, once, in any order. It asks every shard, so it is for tools. */
@@ -76,7 +81,7 @@ export class Client {
     return followAll(this.#cluster, [...sessions], signal);
   }
 
-  counter(name: string, { token = "" } = {}): Counter {
-    return new Counter(this.#cluster, "counter", name, token);
+  counter(name: string, { token = "", copies = 1 } = {}): Counter {
+    return new Counter(this.#cluster, "counter", name, token, copies);
   }
 }

@@ -151,13 +151,14 @@ export class Editor {
     const firstToken = call.edit.token;
     // An answer stands only for the tokens that its request carried.
     const sent = !isSealed || firstToken === call.own ? carried.sent : NOTHING_SENT;
-    const { token } = await new Delivery(this.cluster, this.path, past, call).run().catch((failure: unknown) => {
+    const { token, copies }: { token: string; copies?: number } = await new Delivery(this.cluster, this.path, past, call).run().catch((failure: unknown) => {
       if (failure instanceof Failed && failure.code === "stale_token" && past.log.overtaken(call.id)) failure = new Failed("token_too_old", OVERTAKEN);
       if (failure instanceof Failed) this.#noteFailure(call, knew, failure, isSealed);
       if (failure instanceof Failed && failure.code === "session_lost") past.lose(sent);
       if (failure instanceof Failed && failure.code === "stale_token") past.replays.noteRefusal(call.id);
       throw failure;
     });
+    call.copiesMade = copies;
     if (call.edit.token !== firstToken) past.replays.noteAnswer(token, false);
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);

@@ -88,6 +88,9 @@ export class Call {
   /** An outbox sends it, and decides when the session has seen it. */
   isQueued = false;
   hasMetBehind = false;
+  /** Of an edit: how many it waits for. */
+  copies = 1;
+  copiesMade?: number;
   /** Of an edit that has failed: the text by which another process can repeat it. */
   handover = "";
   /** Of a poll: until when it asks its nodes to hold the answer back. */
@@ -188,7 +191,7 @@ export class Cluster {
   }
 
   sendEdit(call: EditCall, path: string, yieldsOn?: Code): Promise<Answer> {
-    return this.send(call, `${path}/${call.edit.op}`, {}, "id", yieldsOn);
+    return this.send(call, `${path}/${call.edit.op}`, call.copies === 1 ? {} : { copies: call.copies }, "id", yieldsOn);
   }
 
   /**

@@ -6,7 +6,7 @@ import type { Answer, Body } from "./wire.js";
 import { asShown, forARead } from "./parts.js";
 import { Past, type Carried } from "./past.js";
 import { Rescue } from "./rescue.js";
-import { Call, type Cluster, type Kind } from "./retry.js";
+import { Call, type Cluster, type EditCall, type Kind } from "./retry.js";
 import { checkNumbers, limitedToSeen, parse, spelledOut, type Sealed } from "./sealed.js";
 import { singleStream } from "./shared-streams.js";
 import { Watch, type Opening } from "./watch.js";
@@ -47,6 +47,8 @@ export interface OrderOptions extends EditOptions {
 
 export interface Edited {
   id: string;
+  /** If the session asks for 2: in how many regions the edit is known to be on disk. */
+  copies?: number;
 }
 
 /** Makes the rest of the path, and the body, from a token. */
@@ -75,6 +77,7 @@ export abstract class Subject {
     kind: "list" | "counter",
     readonly name: string,
     token: string,
+    readonly copies = 1,
   ) {
     if (name === "." || name === "..") throw new Refused("invalid", `a URL cannot carry the name "${name}"`);
     this.#cluster = cluster;
@@ -110,15 +113,19 @@ export abstract class Subject {
   async #sendSealed(prepared: string, isQueued: boolean): Promise<Edited> {
     const edit = this.#ownEdit(prepared);
     if (!edit) throw new Refused("invalid", `this is no prepared edit of ${this.name}; send the whole text that \`prepare\` gave`);
-    await this.#call("edit", edit.id, {}, (call) => this.#editor.perform(Object.assign(call, { isQueued }).of(edit), true), isQueued);
-    return { id: edit.id };
+    return this.#call("edit", edit.id, {}, (call) => this.#perform(Object.assign(call, { isQueued }).of(edit), true), isQueued);
+  }
+
+  async #perform(call: EditCall, isSealed: boolean): Promise<Edited> {
+    call.copies = this.copies;
+    await this.#editor.perform(call, isSealed);
+    return { id: call.id, ...(call.copiesMade && { copies: call.copiesMade }) };
   }
 
   protected edit(fields: Body, { id, onlySeen }: RemovalOptions): Promise<Edited> {
     return this.#call("edit", id, {}, async (call) => {
       const edit = this.#newEdit(fields, call.id);
-      await this.#editor.perform(call.of(onlySeen ? limitedToSeen(edit) : edit), false);
-      return { id: call.id };
+      return this.#perform(call.of(onlySeen ? limitedToSeen(edit) : edit), false);
     });
   }
 

@@ -16,6 +16,7 @@ macro_rules! recast {
             after: $from.after,
             await_after: $from.await_after,
             answered: $from.answered,
+            copies: $from.copies,
             $($own)*
         }
     };

@@ -163,9 +163,12 @@ async fn open(opened: &Mutex<Opened>, order: &Value) -> Result<(), Error> {
         None => opened.lock().unwrap().last_client.clone().unwrap(),
     };
     let (name, token) = (text(&order["name"]), text(&order["token"]));
+    let copies = order["copies"].as_u64().unwrap_or(1) as u32;
     let subject = match text(&order["kind"]) {
-        "counter" => Subject::Counter(client.counter(name).via(route.clone()).resume(token)),
-        _ => Subject::List(client.session(name).via(route.clone()).resume(token)),
+        "counter" => {
+            Subject::Counter(client.counter(name).with_copies(copies).via(route.clone()).resume(token))
+        }
+        _ => Subject::List(client.session(name).with_copies(copies).via(route.clone()).resume(token)),
     };
     let mut opened = opened.lock().unwrap();
     opened.subjects.insert(order["session"].clone(), (client.clone(), subject));
@@ -350,7 +353,7 @@ fn with_options(mut operation: Operation<Edited>, order: &Value) -> Operation<Ed
 }
 
 fn edited(edited: Edited) -> Value {
-    json!({"id": edited.id})
+    json!({"id": edited.id, "copies": edited.copies})
 }
 
 fn under<A>(operation: Operation<A>, order: &Value) -> Operation<A> {

@@ -93,6 +93,10 @@ pub(crate) fn set_await_after(call: &mut Call, awaits: bool) {
     with_list_edit!(call, edit => edit.await_after = awaits, _ => {})
 }
 
+pub(crate) fn set_copies(call: &mut Call, copies: Option<u32>) {
+    with_list_edit!(call, edit => edit.copies = copies, Call::CounterAdd(add) => add.copies = copies, _ => {})
+}
+
 pub(crate) fn set_answered(call: &mut Call, tokens: String) {
     with_list_edit!(call, edit => edit.answered = tokens, Call::CounterAdd(add) => add.answered = tokens, _ => {})
 }

@@ -24,6 +24,11 @@ impl Counter {
         Self(self.0.via(route))
     }
 
+    /// As [`Session::with_copies`].
+    pub fn with_copies(&self, copies: u32) -> Self {
+        Self(self.0.with_copies(copies))
+    }
+
     pub fn resume(self, token: &str) -> Self {
         Self(self.0.resume(token))
     }

@@ -25,6 +25,7 @@ pub struct Session {
     pub(crate) client: Client,
     pub(crate) list: Arc<str>,
     pub(crate) route: Route,
+    copies: Option<u32>,
     number: u64,
     is_of_counter: bool,
     pub(crate) past: Arc<Past>,
@@ -32,7 +33,15 @@ pub struct Session {
 
 impl Session {
     pub(crate) fn new(client: Client, list: Arc<str>, number: u64) -> Self {
-        Self { client, list, route: Route::Nearest, number, is_of_counter: false, past: Arc::default() }
+        Self {
+            client,
+            list,
+            route: Route::Nearest,
+            copies: None,
+            number,
+            is_of_counter: false,
+            past: Arc::default(),
+        }
     }
 
     pub(crate) fn of_counter(self) -> Self {
@@ -42,6 +51,14 @@ impl Session {
     /// The same session, sending its operations by this route.
     pub fn via(&self, route: Route) -> Self {
         Self { route, ..self.clone() }
+    }
+
+    // Two copies let an edit outlive its region's disk. Off, since each edit then waits a round trip to the nearest
+    // region; use it where losing an edit matters more than that wait. See journal/two-copies.md.
+    /// The same session. With 2, its edits are answered once a second region has them on disk, or else after at most a
+    /// second. Each answer's `copies` says which.
+    pub fn with_copies(&self, copies: u32) -> Self {
+        Self { copies: Some(copies).filter(|it| *it != 1), ..self.clone() }
     }
 
     /// A new session on another list, with the same client and route.
@@ -253,8 +270,15 @@ impl Session {
         result.inspect_err(|error| self.past.note_told(error.last()))
     }
 
-    pub(crate) async fn submit(&self, terms: Terms, call: Call) -> Ended {
-        self.client.submit(terms, Submission { call, route: self.route.clone(), session: self.number }).await
+    pub(crate) async fn submit(&self, terms: Terms, mut call: Call) -> Ended {
+        call::set_copies(&mut call, self.copies);
+        let mut ended = self
+            .client
+            .submit(terms, Submission { call, route: self.route.clone(), session: self.number })
+            .await;
+        // It is no part of the edit, which may be stored and compared with a repeat.
+        call::set_copies(&mut ended.call, None);
+        ended
     }
 
     pub(crate) async fn token_to_send(&self, deadline: Instant) -> Result<(String, Sent), Error> {

@@ -202,7 +202,7 @@ mod tests {
             Answer::Shown(shown.clone()),
             Answer::Shown(Shown { list: Some(List::default()), ..shown.clone() }),
             Answer::Shown(Shown { unverified: true, ..shown }),
-            Answer::Edited(Edited { id: "id".into(), token: "t".into() }),
+            Answer::Edited(Edited { id: "id".into(), token: "t".into(), copies: None }),
         ];
         let responses = (1 << 32..).zip(answers);
         let responses =

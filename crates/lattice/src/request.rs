@@ -91,6 +91,8 @@ pub struct EditRequest {
     pub await_after: bool,
     /// The token of its first answer, if a stranded session sends it again.
     pub answered: Option<Box<Token>>,
+    /// From format 6 on. The node that takes it holds its answer back for a second region. It means the same without.
+    pub awaits_copy: bool,
 }
 
 impl EditRequest {
@@ -110,31 +112,64 @@ impl EditRequest {
     }
 }
 
-/// `await_after` shares the byte of `only_seen`, so a request without it travels as in format 5.
+/// `await_after` and `awaits_copy` share the byte of `only_seen`, so a request without them travels as in format 5.
 impl Serialize for EditRequest {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { edit, id, is_first_copy, writer, number, only_seen, after, await_after, answered } = self;
-        let flags = u8::from(*only_seen) | u8::from(*await_after) << 1;
+        let Self {
+            edit,
+            id,
+            is_first_copy,
+            writer,
+            number,
+            only_seen,
+            after,
+            await_after,
+            answered,
+            awaits_copy,
+        } = self;
+        let flags = u8::from(*only_seen) | u8::from(*await_after) << 1 | u8::from(*awaits_copy) << 2;
         (edit, id, is_first_copy, writer, number, flags, after, answered).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for EditRequest {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (edit, id, is_first_copy, writer, number, flags @ 0u8..4, after, answered) =
+        let (edit, id, is_first_copy, writer, number, flags @ 0u8..8, after, answered) =
             Deserialize::deserialize(deserializer)?
         else {
             return Err(de::Error::custom("an edit has an unknown flag"));
         };
-        let (only_seen, await_after) = (flags & 1 != 0, flags & 2 != 0);
-        Ok(Self { edit, id, is_first_copy, writer, number, only_seen, after, await_after, answered })
+        let (only_seen, await_after, awaits_copy) = (flags & 1 != 0, flags & 2 != 0, flags & 4 != 0);
+        Ok(Self {
+            edit,
+            id,
+            is_first_copy,
+            writer,
+            number,
+            only_seen,
+            after,
+            await_after,
+            answered,
+            awaits_copy,
+        })
     }
 }
 
 /// The fixtures of earlier formats hold this text, so a later field shows only if it is set.
 impl fmt::Debug for EditRequest {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Self { edit, id, is_first_copy, writer, number, only_seen, after, await_after, answered } = self;
+        let Self {
+            edit,
+            id,
+            is_first_copy,
+            writer,
+            number,
+            only_seen,
+            after,
+            await_after,
+            answered,
+            awaits_copy,
+        } = self;
         let mut out = out.debug_struct("EditRequest");
         out.field("edit", edit).field("id", id).field("is_first_copy", is_first_copy);
         out.field("writer", writer)
@@ -143,6 +178,9 @@ impl fmt::Debug for EditRequest {
             .field("after", after);
         if *await_after {
             out.field("await_after", await_after);
+        }
+        if *awaits_copy {
+            out.field("awaits_copy", awaits_copy);
         }
         out.field("answered", answered).finish()
     }

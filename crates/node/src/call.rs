@@ -32,7 +32,7 @@ pub struct Call {
     /// Then `session` is empty, and the answer's token is a lost one too.
     pub lost: Option<Lost>,
     pub action: Action,
-    /// How many edits its batch has. One for any other call.
+    /// How many edits its batch has. Zero for a read whose asker needs no list, and one for any other call.
     pub parts: u8,
     /// Of a read: if the object has nothing beyond `session`, wait for a change. Such a wait ends in an
     /// answer with nothing in it, which means "ask again".
@@ -83,13 +83,14 @@ struct Envelope<'a, Id> {
     after: &'a [Id],
     await_after: bool,
     answered: &'a str,
+    copies: Option<u32>,
 }
 
 macro_rules! envelope {
     ($request:ident) => {
-        envelope!($request, $request.only_seen, &$request.after, $request.await_after)
+        envelope!($request, $request.only_seen, &$request.after, $request.await_after, $request.copies)
     };
-    ($request:ident, $only_seen:expr, $after:expr, $await_after:expr) => {
+    ($request:ident, $only_seen:expr, $after:expr, $await_after:expr, $copies:expr) => {
         Envelope {
             id: &$request.id,
             token: &$request.token,
@@ -99,6 +100,7 @@ macro_rules! envelope {
             after: $after,
             await_after: $await_after,
             answered: &$request.answered,
+            copies: $copies,
         }
     };
 }
@@ -196,7 +198,7 @@ impl Rules<'_> {
             Kind::Set => set(it.item, it.amount.unwrap_or(0)),
             Kind::Remove => remove(it.item),
         };
-        self.list_edit(it.list, envelope!(it), &[edit?])
+        self.list_edit(it.list, envelope!(it, it.only_seen, &it.after, it.await_after, None), &[edit?])
     }
 
     pub fn check_but_token<'a>(&self, request: &'a request::Call) -> Result<Unopened<'a>, Error> {
@@ -249,7 +251,11 @@ impl Rules<'_> {
             CounterAdd(add) => {
                 let edit = counter::Edit::Add(amount("amount", add.amount.unwrap_or(1), -MAX_AMOUNT)?);
                 let key = Key::new(counter::KIND, name("counter", &add.counter)?);
-                return self.edit(key, envelope!(add, false, &[] as &[&str], false), edit.encode());
+                return self.edit(
+                    key,
+                    envelope!(add, false, &[] as &[&str], false, add.copies),
+                    edit.encode(),
+                );
             }
             CounterTake(take) | CounterTakeExactly(take) => {
                 self.check_format_6(take.exact, "exact")?;
@@ -289,7 +295,13 @@ impl Rules<'_> {
         envelope: Envelope<'a, impl AsRef<str>>,
         edit: EditBytes,
     ) -> Result<Unopened<'a>, Error> {
-        let Envelope { id, token, writer, number, only_seen, after, await_after, answered } = envelope;
+        let Envelope { id, token, writer, number, only_seen, after, await_after, answered, copies } =
+            envelope;
+        let awaits_copy = match copies {
+            None | Some(1) => false,
+            Some(2) => self.check_format_6(true, "copies").map(|()| true)?,
+            Some(other) => return Err(invalid(format!("`copies` must be 1 or 2, not {other}"))),
+        };
         self.check_format_6(await_after, "await_after")?;
         if after.len() > MAX_AFTER {
             return Err(invalid(format!("give `after` at most {MAX_AFTER} ids, not {}", after.len())));
@@ -311,6 +323,7 @@ impl Rules<'_> {
                 .iter()
                 .map(|id| parse_id("each of `after`", id.as_ref()))
                 .collect::<Result<_, _>>()?,
+            awaits_copy,
             await_after,
             answered: answered.transpose().map_err(|bad| bad_token("token in `answered`", bad))?,
         };
@@ -608,6 +621,7 @@ mod tests {
     fn what_needs_format_6_is_invalid_before() {
         use request::Call::{Checkout, CounterTake, Keep};
         assert_eq!(add(|add| add.await_after = true).err(), Some(ErrorCode::Invalid));
+        assert_eq!(add(|add| add.copies = Some(2)).err(), Some(ErrorCode::Invalid));
         let (name, expect) = (|| String::from("a"), Some(Default::default()));
         for request in [
             Keep(KeepRequest { list: name(), item: name(), shopper: name(), ..Default::default() }),

@@ -136,6 +136,7 @@ impl<'a> Borrowed<'a> {
                     after: self.after.iter().map(|&id| id.into()).collect(),
                     await_after: self.await_after,
                     answered: self.answered.into(),
+                    copies: None,
                     $($field: $value)?
                 }
             };

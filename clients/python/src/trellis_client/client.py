@@ -55,12 +55,18 @@ class _Client:
 class AsyncClient(_Client):
     """Connections to a cluster, for asyncio. Make one for the process, and use it on one event loop at a time."""
 
-    def session(self, list: str, *, token: str = "") -> AsyncSession:
-        """A session on one list. With the `token` of an earlier one, it carries on from there."""
-        return AsyncSession(self._cluster, "list", list, token)
+    # Two copies let an edit outlive its region's disk. Off, since each edit then waits a round trip to the nearest
+    # region; use it where losing an edit matters more than that wait. See journal/two-copies.md.
+    def session(self, list: str, *, token: str = "", copies: int = 1) -> AsyncSession:
+        """A session on one list. With the `token` of an earlier one, it carries on from there.
 
-    def counter(self, name: str, *, token: str = "") -> AsyncCounter:
-        return AsyncCounter(self._cluster, "counter", name, token)
+        With `copies=2`, its edits are answered once a second region has them on disk, or else after at most a second.
+        Each answer's `copies` says which.
+        """
+        return AsyncSession(self._cluster, "list", list, token, copies)
+
+    def counter(self, name: str, *, token: str = "", copies: int = 1) -> AsyncCounter:
+        return AsyncCounter(self._cluster, "counter", name, token, copies)
 
     async def names(self, prefix: str = "") -> AsyncIterator[str]:
         """Every list that is not empty, once, in any order. It asks every shard, so it is for tools."""
@@ -96,12 +102,12 @@ class AsyncClient(_Client):
 class Client(_Client):
     """The same with calls that block. Threads may share it, and so may forked workers."""
 
-    def session(self, list: str, *, token: str = "") -> Session:
+    def session(self, list: str, *, token: str = "", copies: int = 1) -> Session:
         """A session on one list. With the `token` of an earlier one, it carries on from there."""
-        return Session(AsyncSession(self._cluster, "list", list, token))
+        return Session(AsyncSession(self._cluster, "list", list, token, copies))
 
-    def counter(self, name: str, *, token: str = "") -> Counter:
-        return Counter(AsyncCounter(self._cluster, "counter", name, token))
+    def counter(self, name: str, *, token: str = "", copies: int = 1) -> Counter:
+        return Counter(AsyncCounter(self._cluster, "counter", name, token, copies))
 
     def names(self, prefix: str = "") -> Iterator[str]:
         """As `AsyncClient.names`."""

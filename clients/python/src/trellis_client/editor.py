@@ -164,7 +164,8 @@ class Editor:
         # An answer stands only for the tokens that its request carried.
         sent = mark if not is_sealed or first_token == call.own else NOTHING_SENT
         try:
-            token = (await Delivery(self._cluster, self._path, past, call).run())["token"]
+            answer = await Delivery(self._cluster, self._path, past, call).run()
+            token, call.copies_made = answer["token"], answer.get("copies")
             if call.edit["token"] != first_token:
                 past.replays.note_answer(token, shows_list=False)
             if (edit := limited_to_seen(call.edit)).get("only_seen"):

@@ -87,6 +87,9 @@ class Call:
     is_queued: bool = False
     """An outbox sends it, and decides when the session has seen it."""
     has_met_behind: bool = False
+    copies: int = 1
+    """Of an edit: how many it waits for."""
+    copies_made: int | None = None
     handover: str = ""
     """Of an edit that has failed: the text by which another process can repeat it."""
     waits_until: float = 0.0
@@ -135,7 +138,7 @@ class Cluster:
         return call
 
     def send_edit(self, call: Call, path: str, yields_on: str | None = None) -> Awaitable[Json]:
-        return self.send(call, f"{path}/{call.edit['op']}", {}, "id", yields_on)
+        return self.send(call, f"{path}/{call.edit['op']}", {} if call.copies == 1 else {"copies": call.copies}, "id", yields_on)
 
     async def send(self, call: Call, path: str, body: Json | None, expected: str, yields_on: str | None = None) -> Json:
         """Raises the last attempt's `Failed`, which `call.error` turns into the caller's.

@@ -30,11 +30,13 @@ Request = Callable[[str], tuple[str, Json | None]]
 @dataclass(frozen=True)
 class Edited:
     id: str
+    copies: int | None = None
+    """If the session asks for 2: in how many regions the edit is known to be on disk."""
 
 
 class Subject:
-    def __init__(self, cluster: Cluster, kind: Literal["list", "counter"], name: str, token: str) -> None:
-        self.name = name
+    def __init__(self, cluster: Cluster, kind: Literal["list", "counter"], name: str, token: str, copies: int = 1) -> None:
+        self.name, self._copies = name, copies
         self._cluster, self._kind = cluster, kind
         self._path = f"/v1/{kind}s/{quote(name, safe='')}"
         parts = {part: self._own_edit(part) for part in token.split(",")}
@@ -67,16 +69,16 @@ class Subject:
         if not (edit := self._own_edit(prepared)):
             raise Refused("invalid", f"this is no prepared edit of {self.name}; send the whole text that `prepare` gave")
         with self._call("edit", edit["id"], {}, is_queued) as call:
-            call.edit, call.is_queued = edit, is_queued
+            call.edit, call.is_queued, call.copies = edit, is_queued, self._copies
             await self._editor().perform(call, is_sealed=True)
-            return Edited(call.id)
+            return Edited(call.id, call.copies_made)
 
     async def _edit(self, id: str | None, only_seen: bool = False, **fields: object) -> Edited:
         with self._call("edit", id, fields) as call:
             edit = self._new_edit(fields, call.id)
-            call.edit = limited_to_seen(edit) if only_seen else edit
+            call.edit, call.copies = limited_to_seen(edit) if only_seen else edit, self._copies
             await self._editor().perform(call, is_sealed=False)
-            return Edited(call.id)
+            return Edited(call.id, call.copies_made)
 
     def _prepare(self, fields: Json, id: str | None, writer: str | None) -> str:
         with self._call("edit", id, fields) as call:

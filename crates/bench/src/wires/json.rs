@@ -135,7 +135,7 @@ impl From<Outcome> for api::Outcome {
 
 fn edited(body: &[u8]) -> serde_json::Result<Answer> {
     let Fields { id, token, .. } = from_slice(body)?;
-    Ok(Answer::Edited(api::Edited { id, token }))
+    Ok(Answer::Edited(api::Edited { id, token, copies: None }))
 }
 
 fn joined(body: &[u8]) -> serde_json::Result<Answer> {

@@ -281,7 +281,7 @@ fn for_session(Attempt { id, answer, fresh_token, .. }: &Attempt) -> Option<ApiA
     }
     let (id, token, list) = (id.to_string(), answer.token()?.to_string(), answer.list().map(list));
     Some(match answer {
-        Answer::Edited { .. } => ApiAnswer::Edited(api::Edited { id, token }),
+        Answer::Edited { .. } => ApiAnswer::Edited(api::Edited { id, token, copies: None }),
         Answer::Decided { .. } => ApiAnswer::Decided(api::Decided { token, list, ..Default::default() }),
         _ => ApiAnswer::Shown(api::Shown { token, list, ..Default::default() }),
     })

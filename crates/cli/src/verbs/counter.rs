@@ -4,7 +4,7 @@ use clap::Subcommand;
 use trellis_client::api::response::Answer;
 use trellis_client::{Counter, Error};
 
-use super::{EXIT_CODES, Ordered, Subject, under};
+use super::{Copies, EXIT_CODES, Ordered, Subject, under};
 
 #[derive(Subcommand)]
 pub enum CounterVerb {
@@ -17,6 +17,8 @@ pub enum CounterVerb {
         /// A UUIDv7. Sent again under the same id, the addition counts once
         #[arg(long)]
         id: Option<String>,
+        #[command(flatten)]
+        copies: Copies,
     },
     /// Take an amount, or what there is if that is less
     #[command(after_help = EXIT_CODES)]

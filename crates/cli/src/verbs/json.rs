@@ -7,7 +7,7 @@ use trellis_client::api::{self, Claim, CounterOutcome, Field, Item, ItemField, L
 
 pub fn answer(answer: &Answer) -> Value {
     without_nulls(match answer {
-        Answer::Edited(edited) => json!({"id": edited.id, "token": edited.token}),
+        Answer::Edited(edited) => json!({"id": edited.id, "token": edited.token, "copies": edited.copies}),
         Answer::Decided(decided) => json!({
             "id": decided.id,
             "token": decided.token,

@@ -195,6 +195,15 @@ pub struct Edit {
     /// Up to 64 random bytes that name this device, so that the edit can be sent again for 30 days and not a minute
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     writer: Option<String>,
+    #[command(flatten)]
+    copies: Copies,
+}
+
+#[derive(Args)]
+pub struct Copies {
+    /// With 2, wait up to a second until a second region has the edit on disk, and say whether it has
+    #[arg(long = "copies", value_name = "1|2", default_value_t = 1)]
+    wanted: u32,
 }
 
 #[derive(Args)]
@@ -275,10 +284,24 @@ impl Verb {
             // That the cluster is out of reach now says nothing of an earlier run under the same id.
             let session =
                 session.map_err(|error| self.id().into_iter().fold(error, Error::under_given_id))?;
-            let session = session.resume(on.token.as_deref().unwrap_or_default());
+            let session = session.resume(on.token.as_deref().unwrap_or_default()).with_copies(self.copies());
             self.perform(&session, &output).await
         });
         Ok(ended.unwrap_or_else(|error| output.failure(&error)))
+    }
+
+    fn copies(&self) -> u32 {
+        match self {
+            Self::Add { edit, .. }
+            | Self::Change { edit, .. }
+            | Self::Set { edit, .. }
+            | Self::Remove { edit, .. }
+            | Self::Put { edit, .. }
+            | Self::Unset { edit, .. }
+            | Self::Batch { edit, .. } => edit.copies.wanted,
+            Self::Counter(counter::CounterVerb::Add { copies, .. }) => copies.wanted,
+            _ => 1,
+        }
     }
 
     /// The id that the caller gave, if any.

@@ -27,7 +27,14 @@ pub fn write(out: &mut impl Write, verb: &Verb, answer: &Answer, served: Option<
         format!("  {DIM}({node}, {:.1} ms){DIM:#}", wait.as_secs_f64() * 1e3)
     });
     match answer {
-        Answer::Edited(_) => writeln!(out, "{}{served}", edit_summary(verb)),
+        Answer::Edited(edited) => {
+            let copies = match edited.copies {
+                None => String::new(),
+                Some(1) => format!(", {BEWARE}so far in one region only{BEWARE:#}"),
+                Some(copies) => format!(", in {copies} regions"),
+            };
+            writeln!(out, "{}{copies}{served}", edit_summary(verb))
+        }
         Answer::Shown(shown) => {
             write_list(out, &verb.on().name, shown, &served)?;
             if matches!(verb, Verb::Watch { .. }) { writeln!(out) } else { Ok(()) }

@@ -173,3 +173,30 @@ fn two_old_disks_at_once_do_not_help_a_stale_minority_to_a_second_winner() {
     cluster.heal();
     assert_eq!(list.claim(NORTH, "milk", "bob")["outcome"]["holder"], "ann");
 }
+
+#[test]
+fn an_edit_with_two_copies_outlives_its_disk_and_one_behind_a_cut_is_taken_with_one() {
+    let cluster = Cluster::with_nodes_per_region(2);
+    let (list, east) = (cluster.list(), [EAST, "east-2"]);
+    let add = |node, item, id: &str| list.post(node, "add", json!({"item": item, "id": id, "copies": 2}));
+    cluster.cut_until_known(&["east"]);
+    // One of the two nodes passes it on to the other, which is no second region.
+    let ids = east.map(|_| new_id());
+    for (node, id) in east.iter().zip(&ids) {
+        assert_eq!(add(node, "milk", id).expect_ok()["copies"], 1);
+    }
+
+    cluster.heal();
+    for (node, id) in east.iter().zip(&ids) {
+        eventually("a repeat has two copies", || when(add(node, "milk", id), |it| it["copies"] == 2));
+    }
+    let id = new_id();
+    let token =
+        eventually("it has two copies", || when(add(EAST, "tea", &id), |it| it["copies"] == 2)).token();
+    cluster.cut(&["east"]);
+    east.iter().for_each(|node| cluster.kill(node).unwrap());
+    assert_eq!(
+        list.get_patiently(WEST, &format!("?token={token}"))["list"]["items"],
+        json!({"milk": 2, "tea": 1})
+    );
+}

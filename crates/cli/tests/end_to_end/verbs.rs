@@ -38,6 +38,7 @@ fn the_verbs_do_the_whole_job_and_tell_the_verdict_by_their_exit_code() {
     run("release LIST milk ann").prints(0, "milk is free again");
     run("checkout LIST ann").prints(0, "  eggs  12\n  milk   2\n");
     run("checkout LIST ann --round 0").prints(3, "lost");
+    run("add LIST jam --copies 2").prints(0, " region");
     run("add LIST milk 0").fails_in_one_line(2, "invalid");
 }
 

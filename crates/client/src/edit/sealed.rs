@@ -145,8 +145,10 @@ fn sealed_edits_match_their_fixtures() {
         |bytes| {
             let Sealed { edit, cluster, .. } = parse(str::from_utf8(bytes).ok()?)?;
             Some(trellis_fixtures::Sample {
-                // No text has that field.
-                meaning: format!("{edit:?} for {cluster:?}").replace(" await_after: false,", ""),
+                // No text has these fields.
+                meaning: format!("{edit:?} for {cluster:?}")
+                    .replace(" await_after: false,", "")
+                    .replace(", copies: None", ""),
                 encoded_again: to_text(&edit, &cluster).into(),
             })
         },

@@ -116,7 +116,7 @@ async fn a_broken_stream_leaves_its_calls_in_doubt_unless_the_node_has_refused_t
         let id = client.pending[0].submission.call.id().unwrap_or_default().into();
         client.end_attempt(
             0,
-            Answer::Edited(trellis_api::Edited { id, token: "next".into() }),
+            Answer::Edited(trellis_api::Edited { id, token: "next".into(), copies: None }),
             Instant::now(),
         );
         assert_eq!(client.finished[0].repeated, !has_refused_the_rest);
@@ -137,7 +137,7 @@ async fn an_edit_that_is_shed_after_a_stale_token_keeps_that_token_and_says_so()
             client.end_attempt(0, Answer::Error(refusal(ErrorCode::Overloaded)), Instant::now());
         }
         let id = client.pending[0].submission.call.id().unwrap_or_default().into();
-        let edited = trellis_api::Edited { id, token: "next".into() };
+        let edited = trellis_api::Edited { id, token: "next".into(), copies: None };
         client.end_attempt(0, Answer::Edited(edited), Instant::now());
         let [Finished { call, repeated: false, refreshed_by: Some(first), node: Some(last), .. }] =
             &client.finished[..]

@@ -27,7 +27,7 @@ fn shape_of(field: u64) -> Option<Shape> {
     })
 }
 
-const EDITED: Shape = &[if_any(1, "id", Text), always(2, "token", Text)];
+const EDITED: Shape = &[if_any(1, "id", Text), always(2, "token", Text), if_any(3, "copies", Number)];
 const JOINED: Shape = &[always(1, "token", Text)];
 const RECORDED: Shape =
     &[always(1, "token", Text), if_any(2, "outcome", Object(OUTCOME)), if_any(3, "shopper", Text)];

@@ -69,7 +69,8 @@ macro_rules! read_edit {
     ($body:expr => $request:ident, $list:ident, $($field:ident: $type:ty $(= $convert:expr)?),*) => {{
         read_body!(
             $body => id, token, writer: Option<String>, number: Option<u64>, only_seen: Option<bool>,
-            after: Option<Vec<String>>, await_after: Option<bool>, answered: Option<String>, $($field: $type),*
+            after: Option<Vec<String>>, await_after: Option<bool>, answered: Option<String>, copies: Option<u32>,
+            $($field: $type),*
         );
         // `writer` makes an edit count once for 30 days, not a minute; no other gain was measured. Off, since the list
         // must remember each writer. Send it from a device that goes offline. See journal/late-copies-and-gaps.md.
@@ -82,8 +83,10 @@ macro_rules! read_edit {
         // send that one, and the list keeps the name for a month. Send it after such a refusal. See journal/await-after.md.
         let await_after = await_after.unwrap_or(false);
         let (after, answered) = (after.unwrap_or_default(), answered.unwrap_or_default());
+        // `copies: 2` lets an edit outlive its region's disk. Off, since it waits a round trip to the nearest region, and
+        // costs a read there. Ask for it where losing an edit matters more than that wait. See journal/two-copies.md.
         $($(let $field = $convert;)?)*
-        $request { $list, id, token, writer, number, only_seen, after, await_after, answered, $($field),* }
+        $request { $list, id, token, writer, number, only_seen, after, await_after, answered, copies, $($field),* }
     }};
 }
 
@@ -154,7 +157,8 @@ pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call,
         "add" => {
             read_body!(
                 body => id, token,
-                amount: Option<i64>, writer: Option<String>, number: Option<u64>, answered: Option<String>
+                amount: Option<i64>, writer: Option<String>, number: Option<u64>, answered: Option<String>,
+                copies: Option<u32>
             );
             let (writer, number) = numbered(writer, number)?;
             Call::CounterAdd(CounterAddRequest {
@@ -165,6 +169,7 @@ pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call,
                 writer,
                 number,
                 answered: answered.unwrap_or_default(),
+                copies,
             })
         }
         "take" => {

@@ -54,6 +54,11 @@ pub fn encoded(out: &mut Vec<u8>, tag: u64, answer: &[u8]) {
     Fields(out).response(tag, |response| response.0.extend_from_slice(answer));
 }
 
+/// Of an answer that is encoded.
+pub fn is_error(mut answer: &[u8]) -> bool {
+    decode_varint(&mut answer).is_ok_and(|key| key >> 3 == 2)
+}
+
 /// Takes the first message off the bytes of a `Requests` or a `Responses`.
 pub fn take_message<'a>(batch: &mut &'a [u8]) -> Option<&'a [u8]> {
     let mut rest = batch.strip_prefix(&[FIRST_MESSAGE])?;
@@ -114,6 +119,17 @@ pub struct Renderer<'a> {
 }
 
 impl Renderer<'_> {
+    /// The answer to an edit that has waited for a second region.
+    pub fn copied(&self, out: &mut Vec<u8>, tag: u64, token: &Token, copies: u64) {
+        Fields(out).response(tag, |response| {
+            response.message(3, |edited| {
+                self.id(edited, 1);
+                self.token(edited, 2, token);
+                edited.number(3, copies);
+            })
+        })
+    }
+
     /// Writes nothing if the answer is an error.
     pub fn answer(&self, out: &mut Vec<u8>, tag: u64, answer: &Answer) -> Result<(), Error> {
         let (start, of_list) = (out.len(), self.call.key.kind() != Some(counter::KIND));

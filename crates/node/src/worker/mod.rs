@@ -8,6 +8,7 @@
 //! [`turn`], or a door thread may [`stand_in`] for it. Between turns, the log's thread may run an [`errand`] for it.
 
 mod calls;
+mod copies;
 mod crew;
 mod doze;
 mod errand;

@@ -13,11 +13,12 @@ use trellis_replica::{Refusal, Ticket};
 use super::Worker;
 use super::tickets::{Holder, Pending};
 use crate::admission::cost;
+use crate::call::Call;
 use crate::node::Node;
 use crate::side_threads::LONG_BYTES;
 use crate::{errors, frames, render};
 
-const MOST_HOPS: usize = 6;
+pub(super) const MOST_HOPS: usize = 6;
 /// A client waits for these frames, but they may be large, and must not delay the ordering of other lists.
 const LANE: Lane = Lane::Live;
 
@@ -30,6 +31,9 @@ pub struct Parcel {
 
 impl Worker {
     pub(super) fn pass_on(&mut self, mut pending: Pending) {
+        if pending.awaits_copy() {
+            return self.ask_for_copy(pending);
+        }
         let (me, tried) = (self.node.id, &mut pending.call.tried);
         if !tried.contains(&me) {
             tried.push(me);
@@ -38,6 +42,12 @@ impl Worker {
         let Some(node) = nearest.filter(|_| tried.len() <= MOST_HOPS) else {
             return self.fail(&pending, &errors::refused(Refusal::NotHere));
         };
+        self.passed_on += 1;
+        self.send_call(node, pending, None);
+    }
+
+    /// Sends the request's own call, or another `instead`.
+    pub(super) fn send_call(&mut self, node: NodeId, mut pending: Pending, instead: Option<&Call>) {
         (pending.with, pending.room) = (Holder::Peer(node), None);
         let household = self.replies.account(pending.reply).household();
         let (ticket, pending) = self.tickets.issue(pending);
@@ -47,13 +57,12 @@ impl Worker {
             }
             Parcel::default()
         });
-        frames::append_call(&mut parcel.calls, ticket.0, household, &pending.call);
+        frames::append_call(&mut parcel.calls, ticket.0, household, instead.unwrap_or(&pending.call));
         parcel.tickets.push(ticket);
-        self.passed_on += 1;
     }
 
     /// The mesh watches only neighbours. Any other node is taken to be as good as its region, until it falls silent.
-    fn link(&self, node: NodeId) -> Link {
+    pub(super) fn link(&self, node: NodeId) -> Link {
         if self.neighbours.contains(&node) {
             return self.peers.link(node);
         }
@@ -120,7 +129,7 @@ impl Worker {
             let unsent = self.parcels.remove(&node).unwrap_or_default();
             self.redirect_unsent(unsent.tickets, node);
             for pending in self.tickets.take_all(|pending| pending.with == Holder::Peer(node)) {
-                if pending.call.may_take_effect() {
+                if pending.call.may_take_effect() && !pending.awaits_copy() {
                     self.fail(&pending, &errors::unknown());
                 } else {
                     self.pass_elsewhere(pending, node);
@@ -135,6 +144,10 @@ impl Worker {
         while let Some((ticket, answer)) = render::take_response(&mut responses) {
             let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
             self.charge_work(&pending, cost::of_answer(answer.len()));
+            if pending.awaits_copy() {
+                self.take_answer_of_copy(pending, answer);
+                continue;
+            }
             if self.refuse_if_unread(&pending, answer.len()) {
                 continue;
             }

@@ -278,6 +278,13 @@ impl Worker {
             Answer::Names { read_bytes, .. } | Answer::Feed(trellis_replica::FeedPage { read_bytes, .. }) => {
                 self.charge_work(&pending, cost::of_loaded(*read_bytes))
             }
+            Answer::Edited { token } if matches!(&call.action, Action::Edit(edit) if edit.awaits_copy) => {
+                return self.await_copy(pending, token.clone());
+            }
+            Answer::Shown { .. } if call.parts == 0 => {
+                self.replies.write(pending.reply, |out| render::encoded(out, pending.tag, &[]));
+                return self.finish(&pending);
+            }
             Answer::Refused(Refusal::NotHere) => {
                 return match self.open(call, pending.sealed.take().as_deref()) {
                     Ok(()) => self.pass_on(pending),
@@ -395,7 +402,9 @@ impl Worker {
     /// The host gates its answers on the disk, so a stalled disk would otherwise keep clients waiting.
     pub(super) fn expire_requests(&mut self) {
         let now = self.now;
-        for pending in self.tickets.take_all(|pending| now >= pending.arrived + DEADLINE) {
+        for pending in
+            self.tickets.take_all(|it| now >= it.arrived + DEADLINE || it.has_awaited_copy_in_vain(now))
+        {
             self.fail(&pending, &errors::unknown());
         }
         for pending in self.loads.take_all(|pending| now >= pending.arrived + LOAD_DEADLINE) {
@@ -404,6 +413,9 @@ impl Worker {
     }
 
     pub(super) fn fail(&mut self, pending: &Pending, error: &Error) {
+        if pending.awaits_copy() {
+            return self.answer_with_copies(pending, 1);
+        }
         self.write_error(pending.reply, pending.tag, &errors::naming(pending.call.id(), error.clone()));
         self.finish(pending);
     }

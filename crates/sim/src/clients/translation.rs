@@ -81,6 +81,7 @@ fn edit_of(edit: &api::BatchRequest, new_id: impl FnOnce() -> RequestId) -> Edit
         only_seen: edit.only_seen,
         after: edit.after.iter().map(|id| id_from(id)).collect(),
         await_after: edit.await_after,
+        awaits_copy: false,
         answered: (!edit.answered.is_empty()).then(|| parse_tokens(&edit.answered).into()),
     }
 }
@@ -101,7 +102,7 @@ fn part_of(part: &api::BatchEdit) -> Edit<'_> {
 pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Malformed> {
     Ok(match answer {
         Answer::Edited { token } => {
-            ApiAnswer::Edited(api::Edited { id: id.into(), token: token_from(token) })
+            ApiAnswer::Edited(api::Edited { id: id.into(), token: token_from(token), copies: None })
         }
         Answer::Stale { token } => ApiAnswer::Error(api::Error {
             token: token_from(token),
