@@ -40,9 +40,7 @@ const HAS_MISSED_A_LOSS: &str = "TRELLIS_HAS_MISSED_A_LOSS";
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
     let config = Config::load(args)?;
-    if let Some((setting, value)) = allocator_setting(&config) {
-        set_up_allocator(setting, value)?;
-    }
+    set_up_allocator([NO_HUGE_PAGES].into_iter().chain(allocator_setting(&config)))?;
     logging::start(config.log_format)?;
     let ended = run(&config);
     if let (Err(error), LogFormat::Json) = (&ended, config.log_format) {
@@ -149,6 +147,10 @@ fn find_place(config: &Config, ports: &Ports, tls: Option<Tls>) -> Result<Admitt
     Ok(Admitted { folder: data, secret, tls, reception, place: place? })
 }
 
+/// The feature `no_thp` only keeps the allocator from asking for huge pages, which a kernel set to `always` gives unasked.
+/// The `trellis` crate's manifest says why they are off. Set the variable to 1 to leave it to the kernel.
+const NO_HUGE_PAGES: (&str, &str) = ("MIMALLOC_ALLOW_THP", "0");
+
 /// A variable of the environment, where the allocator's defaults do not suit the budget.
 fn allocator_setting(config: &Config) -> Option<(&'static str, &'static str)> {
     const LARGE_MIB: usize = 2048;
@@ -166,14 +168,16 @@ fn allocator_setting(config: &Config) -> Option<(&'static str, &'static str)> {
 }
 
 /// It reads its settings before `main`, so the process begins anew.
-fn set_up_allocator(setting: &str, value: &str) -> Result<()> {
-    if std::env::var_os(setting).is_some() {
+fn set_up_allocator(settings: impl Iterator<Item = (&'static str, &'static str)>) -> Result<()> {
+    let unset = Vec::from_iter(settings.filter(|(name, _)| std::env::var_os(name).is_none()));
+    if unset.is_empty() {
         return Ok(());
     }
     let mut args = std::env::args_os();
     let mut command = Command::new(std::env::current_exe()?);
-    let error = command.arg0(args.next().unwrap_or_default()).args(args).env(setting, value).exec();
-    Err(error).context(format!("the node cannot start itself again; set {setting}={value}"))
+    let error = command.arg0(args.next().unwrap_or_default()).args(args).envs(unset.iter().copied()).exec();
+    let unset = Vec::from_iter(unset.iter().map(|(name, value)| format!("{name}={value}"))).join(" and ");
+    Err(error).context(format!("the node cannot start itself again; set {unset}"))
 }
 
 pub fn start_again_after_a_loss() -> ! {
