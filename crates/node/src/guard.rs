@@ -209,7 +209,7 @@ fn missing() -> Error {
 }
 
 fn expired() -> Error {
-    unauthenticated("the credential has expired, or its key is withdrawn; get a new one")
+    unauthenticated("the credential has expired, or it or its key is withdrawn; get a new one")
 }
 
 fn lacking(rights: Rights) -> Error {

@@ -10,7 +10,7 @@ use trellis_format::Formats;
 use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Quality, Region};
 use trellis_replica::{FilesId, Limits, Settings};
-use trellis_security::{Provider, Signer};
+use trellis_security::{Provider, Signer, Withdrawals};
 use trellis_storage::DataFolder;
 use trellis_transport::{Frame, Shell, Transport};
 
@@ -93,6 +93,7 @@ pub fn budget_for_clients(config: &Config, shards: usize) -> Budget {
 pub struct Admitted {
     pub folder: Arc<DataFolder>,
     pub secret: Secret,
+    pub withdrawals: Option<Arc<Withdrawals>>,
     pub tls: Option<Tls>,
     pub reception: Arc<Reception>,
     pub place: Place,
@@ -106,7 +107,7 @@ impl Node {
         provider: Option<Arc<Provider>>,
         peer_listener: TcpListener,
     ) -> Result<Arc<Self>> {
-        let Admitted { folder, secret, tls, reception, place } = admitted;
+        let Admitted { folder, secret, withdrawals, tls, reception, place } = admitted;
         machine::check_open_files(place.map.shards.len(), config.threads)?;
         let memory = memory(config);
         if let Some(provider) = &provider {
@@ -146,7 +147,7 @@ impl Node {
             phase: watch::Sender::new(Phase::Serving),
             ready_checks: ReadyChecks::default(),
             seal: Seal::new(&secret.derive("tokens", ""), &map.charter),
-            signer: tls.is_some().then(|| Signer::new(&secret).trusting(provider)),
+            signer: tls.is_some().then(|| Signer::new(&secret).trusting(provider).obeying(withdrawals)),
             tls,
             inboxes,
             disk,

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::sync::watch;
 use tracing::field::display;
 use trellis_map::History;
-use trellis_security::{Provider, Signer};
+use trellis_security::{Provider, Signer, Withdrawals};
 use trellis_storage::{DataFolder, Identity};
 
 use crate::listener::{Closer, Listener};
@@ -55,13 +55,19 @@ fn run(config: &Config) -> Result<()> {
     let me = config.me();
     let tls = config.tls.as_ref().map(|files| Tls::load(files, me)).transpose()?;
     let provider = config.identity_provider.clone().map(Provider::new).transpose()?.map(Arc::new);
+    let withdrawals = config.withdrawals_file.as_ref().map(|_| Arc::new(Withdrawals::default()));
     let signals = Signals::listen({
+        let withdrawals = withdrawals.clone();
         let (config, tls, provider) = (config.clone(), tls.clone(), provider.clone());
         move || {
             provider.iter().for_each(|it| it.want_refresh());
+            if let Some(Err(error)) = withdrawals.as_ref().map(|it| config.read_withdrawals(it)) {
+                tracing::error!("keeping the old withdrawals: {error:#}");
+            }
             reload(&config, tls.as_ref())
         }
     })?;
+    withdrawals.iter().try_for_each(|it| config.read_withdrawals(it))?;
     machine::allow_many_files();
     machine::check_open_files(config.shards as usize, config.threads)?;
     machine::check_memory(config.memory_mib)?;
@@ -73,7 +79,7 @@ fn run(config: &Config) -> Result<()> {
     }
     stop_on_panic();
     let (ports, began) = (Ports { http, grpc, peer }, uptime());
-    let admitted = find_place(config, &ports, tls)?;
+    let admitted = find_place(config, &ports, tls, withdrawals)?;
     let (waited, peer) = (uptime() - began, ports.peer.try_clone()?);
     let tls = admitted.tls.as_ref().map(|tls| tls.for_clients.clone());
     let start = || Node::start(config, admitted, provider, peer);
@@ -108,7 +114,12 @@ fn reload(config: &Config, tls: Option<&Tls>) {
 }
 
 /// If this refuses a folder, the folder's lists and its record of whose they are stay as they were.
-fn find_place(config: &Config, ports: &Ports, tls: Option<Tls>) -> Result<Admitted> {
+fn find_place(
+    config: &Config,
+    ports: &Ports,
+    tls: Option<Tls>,
+    withdrawals: Option<Arc<Withdrawals>>,
+) -> Result<Admitted> {
     let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
     let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
     let open = || {
@@ -140,11 +151,11 @@ fn find_place(config: &Config, ports: &Ports, tls: Option<Tls>) -> Result<Admitt
     let reception =
         Arc::new(Reception::new(config, &secret, for_peers, (folder.disk, folder.role(&intent)))?);
     reception.set_founding(matches!(&folder.history, History::Member(place) if place.is_founding));
-    let security = tls.as_ref().map(|tls| (tls, Signer::new(&secret)));
+    let security = tls.as_ref().map(|tls| (tls, Signer::new(&secret).obeying(withdrawals.clone())));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let place = runtime.block_on(lobby::wait(&reception, (&data, folder), ports, security));
     runtime.shutdown_background();
-    Ok(Admitted { folder: data, secret, tls, reception, place: place? })
+    Ok(Admitted { folder: data, secret, withdrawals, tls, reception, place: place? })
 }
 
 /// The feature `no_thp` only keeps the allocator from asking for huge pages, which a kernel set to `always` gives unasked.

@@ -1,7 +1,7 @@
 //! A credential is a [`Grant`] in a JSON Web Token, signed with HS256, or by an identity [`Provider`].
 //!
 //! Nodes keep no list of users: the service that logs shoppers in mints their credentials with any JWT library. That
-//! service faces the internet, and a credential cannot be withdrawn before it expires. So its *signing key* is good only
+//! service faces the internet, and a leak may go unnoticed for long. So its *signing key* is good only
 //! for `read` and `write` under a prefix. Everything wider takes a second key, which never leaves the secret's holders.
 //!
 //! A claim that is missing, empty, misspelt or absurd makes a credential invalid. It never makes one wider.
@@ -15,7 +15,8 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::provider_key::{SignedBy, SignedToken};
-use crate::{Provider, Secret};
+use crate::withdrawal::Standing;
+use crate::{Fingerprint, Provider, Secret, Withdrawals};
 
 /// A credential is used the moment that it is minted, by a clock that may be ahead.
 const NOT_BEFORE_LEEWAY_SECONDS: u64 = 60;
@@ -69,6 +70,8 @@ pub enum BadCredential {
     NotYet,
     #[error("the credential has expired; get a new one")]
     Expired,
+    #[error("the credential has been withdrawn; get a new one")]
+    Withdrawn,
     #[error("the credential's `sub` is empty; give the shopper's name")]
     NoShopper,
     #[error(
@@ -89,6 +92,8 @@ pub struct Grant {
     shopper: Option<String>,
     expires_unix_seconds: u64,
     signed_by: SignedBy,
+    /// None unless its node can withdraw credentials.
+    standing: Option<Arc<Standing>>,
 }
 
 /// An unknown claim is refused, so that a misspelt limit cannot grant more than was meant.
@@ -164,6 +169,7 @@ impl Grant {
             shopper: None,
             expires_unix_seconds: expires,
             signed_by: SignedBy::default(),
+            standing: None,
         })
     }
 
@@ -184,13 +190,13 @@ impl Grant {
         self.rights
     }
 
-    /// By its time, or with the key that signed it.
+    /// By its time, or since it or the key that signed it is withdrawn.
     pub fn has_expired(&self, now_unix_millis: u64) -> bool {
         now_unix_millis / 1000 >= self.expires_unix_seconds || self.is_withdrawn()
     }
 
     pub fn is_withdrawn(&self) -> bool {
-        self.signed_by.is_withdrawn()
+        self.signed_by.is_withdrawn() || self.standing.as_ref().is_some_and(|it| it.is_withdrawn())
     }
 
     /// Whether it has at least these rights.
@@ -225,8 +231,18 @@ impl Key {
     }
 }
 
+/// Which key has signed a genuine credential.
+enum Signature {
+    SigningKey(u32),
+    OperatorKey,
+    Provider(SignedBy),
+}
+
 pub struct Signer {
-    /// [`Secret::signing_key`].
+    secret: Secret,
+    /// Of the signing key with which it mints. Without `withdrawals`, it accepts no other.
+    key_number: u32,
+    withdrawals: Option<Arc<Withdrawals>>,
     for_prefixes: Key,
     for_anything: Key,
     validation: Validation,
@@ -235,11 +251,18 @@ pub struct Signer {
 
 impl Signer {
     pub fn new(secret: &Secret) -> Self {
+        Self::with_signing_key(secret, 0)
+    }
+
+    pub fn with_signing_key(secret: &Secret, key_number: u32) -> Self {
         let mut validation = Validation::new(Algorithm::HS256);
         (validation.validate_exp, validation.validate_aud) = (false, false);
         validation.required_spec_claims.clear();
         Self {
-            for_prefixes: Key::new(&secret.signing_key()),
+            secret: secret.clone(),
+            key_number,
+            withdrawals: None,
+            for_prefixes: Key::new(&secret.numbered_signing_key(key_number)),
             for_anything: Key::new(&secret.operator_key()),
             validation,
             provider: None,
@@ -248,6 +271,10 @@ impl Signer {
 
     pub fn trusting(self, provider: Option<Arc<Provider>>) -> Self {
         Self { provider, ..self }
+    }
+
+    pub fn obeying(self, withdrawals: Option<Arc<Withdrawals>>) -> Self {
+        Self { withdrawals, ..self }
     }
 
     pub fn mint(&self, grant: &Grant) -> String {
@@ -273,7 +300,7 @@ impl Signer {
 
     /// What a genuine credential grants. Expiry is the caller's to check, as a stream outlasts this moment.
     pub fn open(&self, credential: &str, now_unix_millis: u64) -> Result<Grant, BadCredential> {
-        let ((claims, may_be_wide, signed_by), now) =
+        let ((claims, signature), now) =
             (self.genuine_claims(credential, now_unix_millis / 1000)?, now_unix_millis / 1000);
         let scope = match (claims.prefix, claims.all_lists) {
             (Some(_), true) => return Err(BadCredential::NeedlessScope),
@@ -285,14 +312,23 @@ impl Signer {
             return Err(BadCredential::NotYet);
         }
         let grant = Grant::checked(claims.rights, scope, claims.exp, now)?.for_shopper(claims.sub)?;
-        if grant.scope == Scope::All && !may_be_wide {
+        if grant.scope == Scope::All && !matches!(signature, Signature::OperatorKey) {
             return Err(BadCredential::BeyondSigningKey);
         }
-        Ok(Grant { signed_by, ..grant })
+        let (signed_by, key_number) = match signature {
+            Signature::SigningKey(number) => (SignedBy::default(), Some(number)),
+            Signature::OperatorKey => (SignedBy::default(), None),
+            Signature::Provider(key) => (key, None),
+        };
+        let mut grant = Grant { signed_by, ..grant };
+        if let Some(withdrawals) = &self.withdrawals {
+            let fingerprint = Fingerprint::of(credential).ok_or(BadCredential::NotGenuine)?;
+            grant.standing = Some(Standing::new(withdrawals.clone(), fingerprint, key_number).into());
+        }
+        if grant.is_withdrawn() { Err(BadCredential::Withdrawn) } else { Ok(grant) }
     }
 
-    /// Also says whether the signer may grant more than prefixes.
-    fn genuine_claims(&self, credential: &str, now: u64) -> Result<(Claims, bool, SignedBy), BadCredential> {
+    fn genuine_claims(&self, credential: &str, now: u64) -> Result<(Claims, Signature), BadCredential> {
         if let Some(provider) = &self.provider
             && let Some(token) = SignedToken::parse(credential)
         {
@@ -304,15 +340,19 @@ impl Signer {
             let claims = serde_json::from_value(claims);
             return Ok((
                 claims.map_err(|error| BadCredential::Unreadable(error.to_string()))?,
-                false,
-                signed_by,
+                Signature::Provider(signed_by),
             ));
         }
-        let (claims, may_be_wide) = match self.verify(credential, &self.for_prefixes) {
-            Err(BadCredential::NotGenuine) => (self.verify(credential, &self.for_anything)?, true),
-            claims => (claims?, false),
-        };
-        Ok((claims, may_be_wide, SignedBy::default()))
+        let numbers = self.withdrawals.as_ref().map(|it| it.signing_keys());
+        for &number in numbers.as_deref().unwrap_or(&[self.key_number]) {
+            let other =
+                (number != self.key_number).then(|| Key::new(&self.secret.numbered_signing_key(number)));
+            match self.verify(credential, other.as_ref().unwrap_or(&self.for_prefixes)) {
+                Err(BadCredential::NotGenuine) => {}
+                claims => return Ok((claims?, Signature::SigningKey(number))),
+            }
+        }
+        Ok((self.verify(credential, &self.for_anything)?, Signature::OperatorKey))
     }
 
     fn verify(&self, credential: &str, key: &Key) -> Result<Claims, BadCredential> {

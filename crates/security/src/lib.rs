@@ -17,6 +17,7 @@ mod private_file;
 mod provider;
 mod provider_key;
 mod secret;
+mod withdrawal;
 
 pub use access::AccessArgs;
 pub use authority::{Authority, NodeFiles};
@@ -27,3 +28,4 @@ pub use pem::read_pem;
 pub use provider::{Provider, ProviderSettings};
 pub use secret::Secret;
 pub use trellis_api::Access;
+pub use withdrawal::{Fingerprint, Policy, Withdrawals};

@@ -106,7 +106,7 @@ fn json<T: DeserializeOwned>(base64: &str) -> Option<T> {
     serde_json::from_slice(&URL_SAFE_NO_PAD.decode(base64).ok()?).ok()
 }
 
-/// The provider's key on which a grant rests. The default is none: the cluster's own keys are never withdrawn.
+/// The provider's key on which a grant rests. The default is none: the cluster's own keys end [otherwise](crate::Withdrawals).
 #[derive(Clone, Debug, Default)]
 pub(crate) struct SignedBy(Option<Weak<ProviderKey>>);
 

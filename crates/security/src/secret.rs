@@ -11,6 +11,7 @@ use crate::private_file;
 const LEAST_BYTES: usize = 16;
 
 /// It has no `Debug`, so that it cannot slip into a log.
+#[derive(Clone)]
 pub struct Secret(Vec<u8>);
 
 impl Secret {
@@ -51,16 +52,29 @@ impl Secret {
         self.hex_tag("trellis credentials")
     }
 
+    /// One of the series that begins with that key, as number 0. None tells anything of another.
+    pub fn numbered_signing_key(&self, number: u32) -> String {
+        if number == 0 { self.signing_key() } else { self.hex_tag(&format!("trellis credentials {number}")) }
+    }
+
     /// The key for all other credentials. Nothing prints it.
     pub(crate) fn operator_key(&self) -> String {
         self.hex_tag("trellis operator credentials")
     }
 
     fn hex_tag(&self, label: &str) -> String {
-        self.tag(label).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+        hex(self.tag(label).as_ref())
     }
 
     fn tag(&self, label: &str) -> hmac::Tag {
         hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), label.as_bytes())
     }
+}
+
+pub(crate) fn hex(bytes: &[u8]) -> String {
+    bytes
+        .iter()
+        .flat_map(|byte| [byte >> 4, byte & 15])
+        .filter_map(|digit| char::from_digit(digit.into(), 16))
+        .collect()
 }

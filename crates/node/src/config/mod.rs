@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use trellis_map::{Intent, Member, Way, check_name};
 use trellis_replica::Seat;
-use trellis_security::{Access, Grant, ProviderSettings, Rights, Secret, Signer};
+use trellis_security::{Access, Grant, ProviderSettings, Rights, Secret, Signer, Withdrawals};
 
 use crate::logging::LogFormat;
 use crate::{TlsFiles, machine};
@@ -36,6 +36,9 @@ pub struct ServeArgs {
     /// A file of at least 16 random bytes, the same on every node
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
+    /// A file that names the signing keys in use and the withdrawn credentials. SIGHUP reads it again
+    #[arg(long, value_name = "FILE")]
+    pub withdrawals_file: Option<PathBuf>,
     /// A founding member. Give the same ones, in the same order, to every node, and then run `trellis init`
     #[arg(long = "member", value_name = "NAME,REGION,HTTP,GRPC,PEER")]
     pub members: Vec<Member>,
@@ -126,6 +129,7 @@ pub struct Config {
     pub cluster: String,
     /// A node that runs alone may leave it out, and keeps a secret of its own in its data folder.
     pub secret_file: Option<PathBuf>,
+    pub withdrawals_file: Option<PathBuf>,
     #[serde(rename = "threads")]
     pub chosen_threads: Option<usize>,
     #[serde(skip)]
@@ -203,6 +207,7 @@ impl Default for Config {
             data: "trellis-data".into(),
             cluster: "trellis".into(),
             secret_file: None,
+            withdrawals_file: None,
             chosen_threads: None,
             threads: default_threads(memory_mib),
             memory_mib,
@@ -259,6 +264,7 @@ impl Config {
             data: args.data.unwrap_or(file.data),
             cluster: args.cluster.unwrap_or(file.cluster),
             secret_file: args.secret_file.or(file.secret_file),
+            withdrawals_file: args.withdrawals_file.or(file.withdrawals_file),
             chosen_threads,
             threads: chosen_threads.unwrap_or_else(|| default_threads(memory_mib)),
             memory_mib,
@@ -325,15 +331,24 @@ impl Config {
         Ok(Access::secured(authority, &Signer::new(&Secret::read(secret)?).mint(&grant)))
     }
 
+    /// An error leaves them as they were.
+    pub fn read_withdrawals(&self, into: &Withdrawals) -> Result<()> {
+        let Some(path) = &self.withdrawals_file else { return Ok(()) };
+        let read = || into.replace(Self::parse(&std::fs::read_to_string(path)?)?);
+        read().with_context(|| format!("cannot use the withdrawals_file {}", path.display()))?;
+        tracing::info!(signing_keys = ?into.signing_keys(), withdrawn = into.withdrawn_count(), "read the withdrawals");
+        Ok(())
+    }
+
     fn read(path: &Path) -> Result<(Self, toml::Table)> {
         let text = std::fs::read_to_string(path)?;
-        let (config, keys) = (Self::parse(&text)?, text.parse::<toml::Table>()?);
+        let (config, keys) = (Self::parse::<Self>(&text)?, text.parse::<toml::Table>()?);
         // A template that failed, or a full disk, would otherwise start a lone node without TLS.
         ensure!(!keys.is_empty(), "it is empty; for a lone node with the defaults, leave out --config");
         Ok((config, keys))
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    fn parse<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
         toml::from_str(text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             anyhow!("line {}: {}", 1 + before.matches('\n').count(), error.message().replace('\n', "; "))
@@ -431,6 +446,10 @@ impl Config {
             self.tls.is_some() || self.identity_provider.is_none(),
             "without [tls] a node checks no credentials, so `identity_provider` needs it"
         );
+        ensure!(
+            self.tls.is_some() || self.withdrawals_file.is_none(),
+            "without [tls] a node checks no credentials, so `withdrawals_file` needs it"
+        );
         let (mut names, mut regions, mut peers) = (HashSet::new(), HashSet::new(), HashSet::new());
         for member in &self.members {
             member.validate()?;
@@ -502,17 +521,17 @@ mod tests {
 
     #[test]
     fn a_mistake_in_the_file_is_one_line_that_says_where() {
-        let error = Config::parse("name = \"a\"\nthread = 2\n").unwrap_err().to_string();
+        let error = Config::parse::<Config>("name = \"a\"\nthread = 2\n").unwrap_err().to_string();
         assert!(error.starts_with("line 2: unknown field `thread`") && !error.contains('\n'), "{error}");
     }
 
     #[test]
     fn the_example_is_valid_with_and_without_its_comments() {
         let example = include_str!("../../../../deploy/trellis.toml");
-        Config::parse(example).unwrap().validate().unwrap();
+        Config::parse::<Config>(example).unwrap().validate().unwrap();
         let settings =
             example.lines().filter_map(|line| line.strip_prefix("# ")).filter(|it| it.contains(" = "));
-        Config::parse(&Vec::from_iter(settings).join("\n")).unwrap();
+        Config::parse::<Config>(&Vec::from_iter(settings).join("\n")).unwrap();
     }
 
     #[test]
