@@ -11,6 +11,7 @@ mod export;
 mod finalise;
 mod import;
 mod init;
+mod load;
 mod loss;
 mod members;
 mod receipts;
@@ -51,6 +52,8 @@ enum Command {
     Lists(export::Scope),
     /// Write the lists that are not empty to a file, one line of JSON each. Run again, it goes on where it stopped
     Export(export::ExportArgs),
+    /// Fill lists from a file such as `export` writes. Run again, it counts nothing twice
+    Load(load::LoadArgs),
     /// Print the receipts of all lists, one line of JSON each, in order for each list
     Receipts(receipts::ReceiptsArgs),
     /// Show how each node is doing
@@ -91,6 +94,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verb(verb) => return verb.run(),
         Command::Lists(scope) => export::names(&scope)?,
         Command::Export(args) => export::run(&args)?,
+        Command::Load(args) => return load::run(&args),
         Command::Receipts(args) => receipts::run(&args)?,
         Command::Status(args) => return status::run(args),
         Command::Node(command) => return members::run(command),

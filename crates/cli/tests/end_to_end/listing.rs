@@ -1,4 +1,4 @@
-//! The listing, and `trellis export`.
+//! The listing, `trellis export` and `trellis load`.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -86,4 +86,45 @@ fn an_export_has_each_list_once_though_it_is_killed_and_a_node_dies() {
     exported.sort();
     assert!(exported.into_iter().eq(all));
     trellis(cluster.dir(), &line).fails_in_one_line(1, "exists");
+}
+
+#[test]
+fn a_load_names_a_bad_line_and_counts_nothing_twice() {
+    let cluster = Cluster::healthy();
+    let (small, long, prefix) = (cluster.list(), cluster.list(), new_id());
+    let contents = json!({
+        "items": {"milk": 2, "tea": 1, "jam": 1}, "fields": {"title": "Party"}, "item_fields": {"milk": {"note": "oat"}},
+        "claims": {"milk": "ann", "tea": "bob"}, "claim_ends": {"tea": 1}, "round": 7, "position": 9,
+    });
+    let items = Value::from_iter((1..=250).map(|number| (format!("item {number}"), number)));
+    let good =
+        [json!({"name": small.name, "list": contents}), json!({"name": long.name, "list": {"items": items}})];
+    let load = |last: &str, options: &str| {
+        fs::write(cluster.dir().join(&prefix), format!("{}\n{}\n\n{last}\n", good[0], good[1])).unwrap();
+        let line = format!("load {prefix} {options} --nodes {}", cluster.grpc(WEST));
+        eventually("it gets to the last line", || {
+            when(trellis(cluster.dir(), line.replace("  ", " ").as_str()), |it| {
+                !it.stderr.contains("at line 1,") && !it.stderr.contains("at line 2,")
+            })
+        })
+    };
+    let last = |list: Value| json!({"name": prefix, "list": list}).to_string();
+    load("{\"name\": ", "").fails_in_one_line(1, "stopped at line 4");
+    load(&last(json!({"item": {}})), "").fails_in_one_line(1, "unknown field `item`");
+    load(&last(json!({"items": {"milk": 0}})), "").fails_in_one_line(1, "--from-line 4");
+    let ended = load(&last(json!({"claims": {"milk": "cy"}})), "--from-line 4");
+    assert_eq!(ended.code, Some(3), "{ended:?}");
+    assert!(
+        ended.stderr.contains("line 4: the claim of milk is not loaded")
+            && ended.stderr.contains("loaded 1 lists")
+    );
+    assert_eq!(load("", "").code, Some(0));
+
+    let [small, long] = [small, long]
+        .map(|it| it.decide(EAST, "release", json!({"item": "jam", "shopper": "cy", "sync": "all"})));
+    assert_eq!(long["list"]["items"], items);
+    for part in ["items", "fields", "item_fields"] {
+        assert_eq!(small["list"][part], contents[part]);
+    }
+    assert_eq!(small["list"]["claims"], json!({"milk": "ann"}));
 }
