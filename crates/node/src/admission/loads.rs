@@ -4,6 +4,7 @@
 //! known. A household has one list read at a time, so it can fill neither the disk's queue nor the cache at a stroke.
 
 use std::collections::VecDeque;
+use std::hash::Hash;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -27,10 +28,19 @@ pub enum Passage {
 /// `L` names a list, and `T` is a request. Lists are looked up by the hashes of their names.
 pub struct Loads<L, T> {
     queues: HashMap<u64, (L, Vec<T>)>,
-    /// The queues whose lists are being read.
-    loading: Vec<u64>,
     turns: HashMap<HouseholdId, Turn<L>>,
+    /// Those that have not been looked at since they came, or since their read ended.
+    to_check: Vec<Waiter>,
+    /// The others, by the list that is being read. Behind a slow disk there are tens of thousands.
+    awaiting: HashMap<L, Vec<Waiter>>,
     overfills: Bucket,
+}
+
+enum Waiter {
+    /// Its list was being read when its first request came.
+    Queue(u64),
+    /// Each turn has exactly one.
+    Turn(HouseholdId),
 }
 
 struct Turn<L> {
@@ -39,14 +49,25 @@ struct Turn<L> {
     next: VecDeque<u64>,
 }
 
-impl<L, T> Loads<L, T> {
+impl<L: Clone + Eq + Hash, T> Loads<L, T> {
     pub fn new() -> Self {
         let overfills = Bucket::new(OVERFILLS_PER_SECOND, Duration::from_secs(1));
-        Self { queues: HashMap::default(), loading: Vec::new(), turns: HashMap::default(), overfills }
+        Self {
+            queues: HashMap::default(),
+            turns: HashMap::default(),
+            to_check: Vec::new(),
+            awaiting: HashMap::default(),
+            overfills,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queues.is_empty() && self.turns.is_empty()
+        self.queues.is_empty() && self.turns.is_empty() && !self.awaits_reads()
+    }
+
+    /// Whether the next [`Self::take_ready`] must be told which reads have ended since the last.
+    pub fn awaits_reads(&self) -> bool {
+        !self.awaiting.is_empty()
     }
 
     /// No request may overtake an earlier one of its pipeline.
@@ -68,12 +89,13 @@ impl<L, T> Loads<L, T> {
         let turn = match (presence, household) {
             (Presence::Cached { .. }, _) | (Presence::Cold, None) => return Passage::Now,
             (Presence::Loading, _) => {
-                self.loading.push(hash);
+                self.to_check.push(Waiter::Queue(hash));
                 return Passage::Later;
             }
-            (Presence::Cold, Some(household)) => {
-                self.turns.entry(household).or_insert(Turn { loading: None, next: VecDeque::new() })
-            }
+            (Presence::Cold, Some(household)) => self.turns.entry(household).or_insert_with(|| {
+                self.to_check.push(Waiter::Turn(household));
+                Turn { loading: None, next: VecDeque::new() }
+            }),
         };
         if turn.loading.is_none() {
             turn.loading = Some(list());
@@ -100,34 +122,51 @@ impl<L, T> Loads<L, T> {
     /// been read for a household.
     pub fn take_ready(
         &mut self,
+        ended_reads: Vec<L>,
         presence: impl Fn(&L) -> Presence,
         mut charge: impl FnMut(HouseholdId, usize),
     ) -> Vec<T> {
-        let Self { queues, loading, turns, .. } = self;
+        let Self { queues, turns, to_check, awaiting, .. } = self;
+        to_check.extend(ended_reads.iter().filter_map(|list| awaiting.remove(list)).flatten());
+        // Lists that have been read go before the reads that follow them.
+        to_check.sort_by_key(|waiter| matches!(waiter, Waiter::Turn(_)));
         let mut ready = Vec::new();
-        loading.retain(|hash| {
-            let is_loading = queues.get(hash).is_some_and(|(list, _)| presence(list) == Presence::Loading);
-            if !is_loading {
-                ready.extend(queues.remove(hash).into_iter().flat_map(|(_, requests)| requests));
-            }
-            is_loading
-        });
-        turns.retain(|household, turn| {
-            match turn.loading.as_ref().map(&presence) {
-                Some(Presence::Loading) => return true,
-                Some(Presence::Cached { bytes, .. }) => charge(*household, bytes),
-                Some(Presence::Cold) | None => {}
-            }
-            turn.loading = None;
-            while let Some(hash) = turn.next.pop_front() {
-                let Some((list, requests)) = queues.remove(&hash) else { continue };
-                ready.extend(requests);
-                if presence(&list) == Presence::Cold {
-                    break;
+        for waiter in std::mem::take(to_check) {
+            let list = match &waiter {
+                Waiter::Queue(hash) => queues.get(hash).map(|(list, _)| list),
+                Waiter::Turn(household) => turns[household].loading.as_ref(),
+            };
+            match (list.map(|list| (list, presence(list))), waiter) {
+                (Some((list, Presence::Loading)), waiter) => {
+                    awaiting.entry(list.clone()).or_default().push(waiter)
+                }
+                (_, Waiter::Queue(hash)) => {
+                    ready.extend(queues.remove(&hash).into_iter().flat_map(|(_, requests)| requests));
+                }
+                (found, Waiter::Turn(household)) => {
+                    if let Some((_, Presence::Cached { bytes, .. })) = found {
+                        charge(household, bytes);
+                    }
+                    let turn = turns.get_mut(&household).expect("only its waiter ends a turn");
+                    turn.loading = None;
+                    while let Some(hash) = turn.next.pop_front() {
+                        let Some((list, requests)) = queues.remove(&hash) else { continue };
+                        ready.extend(requests);
+                        if presence(&list) == Presence::Cold {
+                            break;
+                        }
+                    }
+                    if turn.next.is_empty() {
+                        turns.remove(&household);
+                    } else {
+                        to_check.push(Waiter::Turn(household));
+                    }
                 }
             }
-            !turn.next.is_empty()
-        });
+        }
+        if awaiting.is_empty() {
+            awaiting.shrink_to(MAX_NEXT);
+        }
         ready
     }
 
@@ -179,6 +218,7 @@ mod tests {
         fn finish_reads(&mut self) -> String {
             self.lists.values_mut().for_each(|it| *it = Presence::Cached { view_bytes: 0, bytes: 10 });
             let ready = self.loads.take_ready(
+                self.lists.keys().copied().collect(),
                 |list| self.lists.get(list).copied().unwrap_or(Presence::Cold),
                 |_, bytes| self.charged += bytes,
             );
@@ -202,6 +242,32 @@ mod tests {
         assert_eq!([(); 3].map(|()| host.finish_reads()), ["bc", "de", ""]);
         assert_eq!(host.charged, 40);
         assert!(host.loads.is_empty());
+    }
+
+    #[test]
+    fn what_waits_for_a_read_is_not_looked_at_again_until_that_has_ended() {
+        let mut host = Host::new();
+        for list in 0..1000 {
+            host.request((list, Some(HouseholdId::of_prefix(&list.to_string())), 'a'));
+            host.request((list, None, 'b'));
+        }
+        let looks = std::cell::Cell::new(0);
+        let mut ready_after = |ended: &[u64]| {
+            let presence = |list: &u64| {
+                looks.set(looks.get() + 1);
+                if ended.contains(list) {
+                    Presence::Cached { view_bytes: 0, bytes: 10 }
+                } else {
+                    Presence::Loading
+                }
+            };
+            (host.loads.take_ready(ended.to_vec(), presence, |_, bytes| host.charged += bytes), looks.take())
+        };
+        assert_eq!(ready_after(&[]), (vec![], 2000));
+        assert_eq!(ready_after(&[]), (vec![], 0));
+        assert_eq!(ready_after(&[7]), (vec![(7, None, 'b')], 2));
+        assert_eq!(host.finish_reads().len(), 1000 + 999);
+        assert!(host.charged == 10_000 && host.loads.is_empty());
     }
 
     #[test]

@@ -255,7 +255,11 @@ impl Worker {
             let charge = |household, bytes| {
                 self.node.admission.account(household, self.now).charge_work(cost::of_loaded(bytes), self.now)
             };
-            let ready = self.loads.take_ready(|(shard, key)| self.host.presence(*shard, key), charge);
+            let ended = self.host.take_ended_loads();
+            let ready = self.loads.take_ready(ended, |(shard, key)| self.host.presence(*shard, key), charge);
+            if self.loads.awaits_reads() {
+                self.host.record_ended_loads();
+            }
             if ready.is_empty() {
                 return;
             }

@@ -81,6 +81,8 @@ pub struct Context {
     /// Kept behind gaps, by all shards together. Between counts it only rises.
     pub early_changes: usize,
     pub parked_tasks: usize,
+    /// See [`Host::record_ended_loads`](crate::Host::record_ended_loads).
+    pub ended_loads: Option<Vec<(crate::ShardId, trellis_lattice::Key)>>,
     /// As counted within the last second.
     pub open_shards: usize,
     /// Those on which something waits, as counted within the last second.
@@ -141,6 +143,7 @@ impl Context {
             pinned_bytes: 0,
             early_changes: 0,
             parked_tasks: 0,
+            ended_loads: None,
             open_shards: 0,
             busy_objects: 0,
             copied_bytes: 0,

@@ -445,6 +445,15 @@ impl<O: Object> Host<O> {
         self.shard(shard).map_or(Presence::Cold, |shard| shard.cache.presence(key))
     }
 
+    /// From now until [`Self::take_ended_loads`], notes each object that ceases to be [`Presence::Loading`].
+    pub fn record_ended_loads(&mut self) {
+        self.cx.ended_loads.get_or_insert_default();
+    }
+
+    pub fn take_ended_loads(&mut self) -> Vec<(ShardId, Key)> {
+        self.cx.ended_loads.take().unwrap_or_default()
+    }
+
     /// Whether a read of this long object would share the view that an earlier one wrote.
     pub fn has_long_view(&self, key: &Key) -> bool {
         self.cx.long_view.has_merged(key)
@@ -594,6 +603,11 @@ impl<O: Object> Host<O> {
     pub fn load_cached(&mut self, store: &impl Store) -> bool {
         /// A start or a catch-up asks for thousands at once, and the turn must stay short.
         const MAX_READS: usize = 64;
+        // Linux starts to read what it does not have, so looking would fill the disk's queue ahead of the log. Jobs
+        // read only a few objects at once.
+        if self.cx.outbox.is_log_late(self.cx.now()) {
+            return false;
+        }
         let (mut budget, before) = (MAX_READS, self.cx.counters.cached_reads);
         for nth in 0..if self.cx.parked_tasks > 0 { self.stirred.len() } else { 0 } {
             let at = self.stirred[nth];
@@ -1026,3 +1040,6 @@ impl<O: Object> Host<O> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -64,6 +64,8 @@ pub struct Outbox {
     batch: Vec<u8>,
     sealed: BatchId,
     synced: BatchId,
+    /// Since when the log has had a batch, and has synced none.
+    sync_awaited_since: Option<Duration>,
     open: Gated,
     live: Gated,
     next_live: Duration,
@@ -97,6 +99,7 @@ impl Outbox {
             batch: Vec::new(),
             sealed: BatchId::default(),
             synced: BatchId::default(),
+            sync_awaited_since: None,
             open: Gated::default(),
             live: Gated::default(),
             next_live: Duration::ZERO,
@@ -263,7 +266,14 @@ impl Outbox {
 
     pub fn synced(&mut self, batch: BatchId) {
         assert!(batch <= self.sealed, "invariant: a batch is on disk only after it was handed to the log");
-        self.synced = self.synced.max(batch);
+        if batch > self.synced {
+            (self.synced, self.sync_awaited_since) = (batch, None);
+        }
+    }
+
+    pub fn is_log_late(&self, now: Duration) -> bool {
+        const LATE_AFTER: Duration = Duration::from_millis(25);
+        self.sync_awaited_since.is_some_and(|since| now > since + LATE_AFTER)
     }
 
     pub fn is_synced(&self, batch: BatchId) -> bool {
@@ -330,6 +340,9 @@ impl Outbox {
             let next = Vec::with_capacity((self.batch.len() * 2).min(1 << 20));
             out.log.push((self.sealed, std::mem::replace(&mut self.batch, next)));
         }
+        if self.sealed > self.synced {
+            self.sync_awaited_since.get_or_insert(now);
+        }
         if gated.bytes > 0 || !gated.answers.is_empty() || !gated.jobs.is_empty() {
             self.waiting_bytes += gated.bytes;
             self.waiting_long_bytes += gated.long_bytes;
@@ -387,6 +400,21 @@ mod tests {
         let mut out = Output::default();
         outbox.flush(Duration::ZERO, &mut out);
         out
+    }
+
+    #[test]
+    fn the_log_is_late_only_while_it_has_batches_and_syncs_none() {
+        let (mut outbox, later) = (outbox(), Duration::from_secs(1));
+        flush(&mut outbox);
+        assert!(!outbox.is_log_late(later));
+        let first = write(&mut outbox);
+        flush(&mut outbox);
+        write(&mut outbox);
+        outbox.flush(later, &mut Output::default());
+        assert!(outbox.is_log_late(later));
+        outbox.synced(first);
+        outbox.flush(later, &mut Output::default());
+        assert_eq!([later, 2 * later].map(|now| outbox.is_log_late(now)), [false, true]);
     }
 
     fn sync(outbox: &mut Outbox, batch: BatchId) -> Output {

@@ -1,6 +1,8 @@
 //! The objects of one shard that are in memory: a bounded cache over the store.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::time::Duration;
 
 use rand::Rng;
 use trellis_lattice::{Key, Malformed, Object, Seen, prefetch};
@@ -17,6 +19,8 @@ use crate::store::{Store, Table};
 use crate::{Map, Presence, Refusal, ShardId, Ticket};
 
 const EVICTION_LOOKS: usize = 64;
+/// For parked tasks, once a burst of them has passed.
+const KEPT_PLACES: usize = 64;
 /// A job's reads follow each other, and a node takes a long job for a stalled disk. It would then ail for as long
 /// as it served a catch-up, which asks for hundreds of objects at once.
 const MAX_LOADS_IN_A_JOB: usize = 8;
@@ -30,6 +34,8 @@ pub struct Cache<O> {
     pub evicted: Evicted,
     /// Every cached object, in the order in which eviction looks at them.
     round: VecDeque<Key>,
+    /// Of the requests that were parked since there last were no parked tasks.
+    deadlines: BinaryHeap<Reverse<(Duration, Key)>>,
     parked: Map<Key, Vec<Parked>>,
     /// The same for objects that are not being read yet, since they wait for the host's replay window.
     deferred: Map<Key, Vec<Parked>>,
@@ -86,6 +92,7 @@ impl<O: Object> Cache<O> {
             round: VecDeque::new(),
             deferred: Map::with_hasher(parked.hasher().clone()),
             parked,
+            deadlines: BinaryHeap::new(),
             decoding: Decoding::default(),
             to_load: Vec::new(),
         }
@@ -130,8 +137,7 @@ impl<O: Object> Cache<O> {
         if let Some((key, tasks)) = self.deferred.remove_entry(key) {
             self.release(cx, key, tasks);
         }
-        let task = Parked::from(task);
-        cx.parked_tasks += task.weight();
+        let task = self.count_in(cx, key, task);
         let tasks = self.parked.entry(key.clone()).or_insert_with(|| {
             cx.note_load();
             self.to_load.push(key.clone());
@@ -142,14 +148,25 @@ impl<O: Object> Cache<O> {
 
     /// The same for an object that is here without its [old ids](super::old_ids).
     pub fn park_for_ids(&mut self, cx: &mut Context, key: &Key, task: Task) {
+        let task = self.count_in(cx, key, task);
+        self.parked.entry(key.clone()).or_default().push(task);
+    }
+
+    fn count_in(&mut self, cx: &mut Context, key: &Key, task: Task) -> Parked {
         let task = Parked::from(task);
         cx.parked_tasks += task.weight();
-        self.parked.entry(key.clone()).or_default().push(task);
+        self.deadlines.extend(task.caller().map(|caller| Reverse((caller.deadline(), key.clone()))));
+        task
     }
 
     pub fn unpark(&mut self, cx: &mut Context, key: &Key) -> Vec<Parked> {
         let tasks = self.parked.remove(key).unwrap_or_default();
         cx.parked_tasks -= weight_of(&tasks);
+        if self.parked.is_empty() {
+            self.parked.shrink_to(KEPT_PLACES);
+            self.deadlines.clear();
+            self.deadlines.shrink_to(KEPT_PLACES);
+        }
         tasks
     }
 
@@ -257,6 +274,9 @@ impl<O: Object> Cache<O> {
         let refused = refused(cx, tasks, stored_bytes);
         let slot = refused.is_none().then(slot).transpose()?;
         let tasks = self.unpark(cx, key);
+        if let Some(ended) = &mut cx.ended_loads {
+            ended.push((shard, key.clone()));
+        }
         let Some(mut slot) = slot else {
             refused.into_iter().flatten().for_each(|it| cx.outbox.turn_away(it, Refusal::ListMemory));
             cx.note_eviction();
@@ -265,16 +285,17 @@ impl<O: Object> Cache<O> {
         slot.recount(cx, shard);
         self.slots.insert(Box::new(slot));
         self.round.push_back(key.clone());
-        if self.parked.is_empty() {
-            self.parked.shrink_to(64);
-        }
         Ok(tasks)
     }
 
     /// Refuses requests that a stalled store has kept too long.
     pub fn expire_parked(&mut self, cx: &mut Context) {
-        let now = cx.now();
-        for tasks in self.parked.values_mut() {
+        let (now, mut due) = (cx.now(), BTreeSet::new());
+        while self.deadlines.peek().is_some_and(|Reverse((deadline, _))| *deadline <= now) {
+            due.extend(self.deadlines.pop().map(|Reverse((_, key))| key));
+        }
+        for key in due {
+            let Some(tasks) = self.parked.get_mut(&key) else { continue };
             tasks.retain(|task| match task.caller() {
                 Some(caller) if caller.deadline() <= now => {
                     cx.parked_tasks -= 1;
@@ -354,6 +375,9 @@ impl<O: Object> Cache<O> {
         }
         (0..self.round.len() + self.loading().count()).for_each(|_| cx.note_eviction());
         cx.parked_tasks -= weight_of(self.parked.values().flatten());
+        if let Some(ended) = &mut cx.ended_loads {
+            ended.extend(self.parked.keys().map(|key| (shard, key.clone())));
+        }
         *self = Self::new(cx);
     }
 }
@@ -374,4 +398,31 @@ fn a_burst_of_objects_is_read_in_short_jobs() {
     rig.shard.cache.start_loads(&mut rig.cx, ShardId(0));
     let keys = |job: Job| if let Work::Load(keys) = job.work { keys.len() } else { 0 };
     assert_eq!(rig.output().jobs.into_iter().map(keys).collect::<Vec<_>>(), [8, 8, 4]);
+}
+
+#[test]
+fn each_parked_request_is_refused_at_its_own_deadline_and_each_end_of_a_load_is_recorded() {
+    use crate::rig::{ME, Rig};
+    let (mut rig, id) = (Rig::new(crate::Tenant::founder(ME)), ShardId(0));
+    let keys = ["a", "b", "c"].map(|name| Key::new('l', name));
+    rig.cx.ended_loads = Some(Vec::new());
+    for (ticket, key, arrived) in [(0, 0, 2), (1, 1, 0), (2, 1, 1), (3, 2, 0)] {
+        let arrived = Duration::from_secs(arrived);
+        let task = Task::request(Ticket(ticket), Default::default(), crate::Action::Read, arrived);
+        rig.shard.cache.park(&mut rig.cx, &keys[key], task);
+    }
+    rig.shard.cache.loaded(&mut rig.cx, id, &keys[2], Loaded::Sound(None)).unwrap();
+    let refused_after = |seconds| {
+        rig.wait(seconds);
+        rig.shard.cache.expire_parked(&mut rig.cx);
+        (
+            Vec::from_iter(rig.output().answers.iter().map(|(ticket, _)| ticket.0)),
+            rig.shard.cache.deadlines.len(),
+        )
+    };
+    assert_eq!([4, 1, 1, 1].map(refused_after), [(vec![], 4), (vec![1], 2), (vec![2], 1), (vec![0], 0)]);
+    rig.shard.cache.clear(&mut rig.cx, id);
+    let mut ended = rig.cx.ended_loads.unwrap();
+    ended.sort();
+    assert_eq!(ended, keys.map(|key| (id, key)));
 }

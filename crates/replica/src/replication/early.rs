@@ -23,6 +23,8 @@ pub struct Early {
     weight: usize,
     /// From a first dot through a last number, with when the range last grew. No two touch.
     handed_on: BTreeMap<Dot, (u64, Duration)>,
+    /// Covers both. Nearly every change is its stream's newest, and need not be searched for among thousands.
+    newest: Seen,
 }
 
 /// What is known of a dot that a stream has reached.
@@ -48,7 +50,7 @@ impl Early {
     }
 
     pub fn has(&self, dot: Dot) -> bool {
-        self.kept.contains_key(&dot) || self.range_with(dot).is_some()
+        self.newest.has(dot) && (self.kept.contains_key(&dot) || self.range_with(dot).is_some())
     }
 
     /// The first kept change at `from` or beyond.
@@ -62,7 +64,9 @@ impl Early {
     }
 
     pub fn keep(&mut self, now: Duration, dot: Dot, encoded: Bytes) {
-        self.remove(dot);
+        if !self.newest.add(dot) {
+            self.remove(dot);
+        }
         self.weight += weight::of_bytes(encoded.len());
         self.kept.insert(dot, (now, encoded));
     }
@@ -81,7 +85,7 @@ impl Early {
 
     /// The stream will pass over it. So its object must have merged it, or the caller must hold `have` back for it.
     pub fn note_handed_on(&mut self, now: Duration, dot: Dot) {
-        if self.range_with(dot).is_some() {
+        if !self.newest.add(dot) && self.range_with(dot).is_some() {
             return;
         }
         let first = self.range_with(Dot { number: dot.number.saturating_sub(1), ..dot }).unwrap_or(dot);
@@ -131,6 +135,9 @@ impl Early {
     pub fn forget_older_than(&mut self, age: Duration, now: Duration) {
         self.forget(|_, came| now >= came + age);
         self.handed_on.retain(|_, (_, grew)| now < *grew + age);
+        if self.is_empty() {
+            self.newest = Seen::default();
+        }
     }
 
     /// The first dot of the range that has this one.
@@ -161,6 +168,13 @@ mod tests {
         assert_eq!([dot(1, 9), dot(2, 10), dot(1, 5000)].map(|it| early.take(it)), [None, None, None]);
         assert_eq!(early.take(dot(1, 77)), Some(Next::HandedOnThrough(dot(1, 4999))));
         assert!(early.is_empty());
+    }
+
+    #[test]
+    fn a_change_is_known_in_whatever_order_it_came() {
+        let mut early = handed_on([20, 10]);
+        [30, 5].into_iter().for_each(|number| early.keep(Duration::ZERO, dot(1, number), Bytes::new()));
+        assert!((1..40).filter(|number| early.has(dot(1, *number))).eq([5, 10, 20, 30]));
     }
 
     #[test]

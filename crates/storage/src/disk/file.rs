@@ -205,6 +205,10 @@ impl RealFile {
         let has_no_access_time = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME).is_ok();
         #[cfg(not(target_os = "linux"))]
         let has_no_access_time = false;
+        // In a file that is partly cached, Linux takes many reads for sequential, and more than doubles what a row
+        // costs the disk. Scans ask for whole sections anyway.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         Self { file, path, unreadable, has_no_access_time }
     }
 }
