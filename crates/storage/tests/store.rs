@@ -353,6 +353,16 @@ fn deferred_rewrites_copy_less_stay_within_bounds_and_are_made_up_for() {
 }
 
 #[test]
+fn new_objects_are_no_garbage() {
+    let mut it = Fixture::new(0);
+    (0..10).for_each(|round| it.fill(Table::Objects, 0, round * 500..round * 500 + 500, Some(&[7; 1000])));
+    it.reopen(0);
+    assert!(it.store.stats().rewritten_bytes == 0 && it.store.tidy().unwrap().is_none());
+    it.fill(Table::Objects, 0, 0..2500, Some(&[8; 1000]));
+    assert!(it.store.stats().rewritten_bytes > 0);
+}
+
+#[test]
 fn on_a_roomy_disk_a_small_shard_is_not_rewritten_for_little_garbage() {
     let mut it = Fixture::new(0);
     it.store.defer_rewrites();
@@ -482,6 +492,7 @@ fn a_full_disk_does_no_lasting_harm() {
     });
 
     std::os::unix::fs::symlink("/dev/full", &second_file).unwrap();
+    it.fill(Table::Objects, 0, 0..100, Some(&[6; 1000]));
     it.fill(Table::Objects, 0, 0..100, Some(&[7; 1000]));
     assert_eq!(it.store.stats().rewritten_bytes, 0, "the rewrite found no room, but the write stands");
     it.store.tidy().unwrap();

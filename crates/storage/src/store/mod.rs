@@ -47,7 +47,7 @@ use crate::disk::{FileDisk, SharedDisk};
 use cache::Cache;
 use catalog::{Catalog, Pointer};
 use merge::{Trust, Walk};
-use pace::Totals;
+use pace::{Leeway, Totals};
 use piece::FileId;
 use room::Loan;
 use shard::Shard;
@@ -255,31 +255,34 @@ impl ObjectStore {
         let leeway = self.leeway();
         // Most of a small shard's rewrite is its three syncs, whatever it frees. So a roomy disk lets it gather more,
         // though not so much that a write would have to rewrite it.
-        let min_garbage = (self.sizes.min_growth_bytes as f64 * (leeway - 1.0)) as u64;
+        let min_garbage = (self.sizes.min_growth_bytes as f64 * (leeway.assured() - 1.0)) as u64;
         let purged = || self.purged.lock().unwrap_or_else(PoisonError::into_inner);
         let is_purge_due = |shard: &Shard| {
             shard.awaits_purge()
                 && purged().get(&shard.file.id.shard).is_none_or(|at| at.elapsed() >= self.sizes.purge_pause)
         };
-        let due = |shard: &Shard| {
+        let is_pressing = |shard: &Shard| {
             is_purge_due(shard)
                 || shard.has_expired_run(&self.expired(shard.file.id.shard))
-                || shard.looseness() > 1.0 && (shard.garbage() > min_garbage || shard.file.is_flawed())
+                || shard.file.is_flawed()
         };
+        let due =
+            |shard: &Shard| is_pressing(shard) || shard.looseness() > 1.0 && shard.garbage() > min_garbage;
         // On a disk that is nearly full, small shards make the room for large ones.
-        let rank = |shard: &Shard| if leeway > 1.0 { shard.looseness() } else { -(shard.bytes() as f64) };
+        let rank = |shard: &Shard| if leeway.is_none() { -(shard.bytes() as f64) } else { shard.looseness() };
         let mut ranked: Vec<_> = self
             .shards()
             .iter()
             .filter(|(_, shard)| due(shard))
             .map(|(n, shard)| (*n, if is_purge_due(shard) { f64::INFINITY } else { rank(shard) }))
             .collect();
+        let is_only_for_room = !self.shards().values().any(|shard| is_pressing(shard));
         ranked.sort_by(|a, b| a.1.total_cmp(&b.1));
         for (number, _) in ranked.into_iter().rev() {
             let (began, purges) = (Instant::now(), self.shard(number).is_some_and(|it| it.awaits_purge()));
             if self.in_turn(number, || self.rewrite_if(number, due))? {
                 purged().extend(purges.then_some((number, began)));
-                return Ok(Some(began.elapsed().mul_f64(self.totals().rest_for_work(leeway))));
+                return Ok(Some(began.elapsed().mul_f64(self.leeway().rest_for_work(is_only_for_room))));
             }
         }
         Ok(None)
@@ -340,8 +343,10 @@ impl ObjectStore {
         match old.with_rows(&self.cache, rows).and_then(|new| self.commit(&old, new)) {
             Ok(bytes) => {
                 self.appended_bytes.fetch_add(bytes - old.bytes(), Relaxed);
-                self.rewrite_if(number, |shard| shard.looseness() > 1.0 && shard.looseness() > self.leeway())
-                    .map(drop)
+                self.rewrite_if(number, |shard| {
+                    shard.looseness() > 1.0 && shard.looseness() > self.leeway().limit()
+                })
+                .map(drop)
             }
             Err(StoreError::Full) => {
                 old.file.discard_from(old.bytes());
@@ -351,10 +356,10 @@ impl ObjectStore {
         }
     }
 
-    /// The looseness at which a write cannot leave its shard to [`Self::tidy`].
-    fn leeway(&self) -> f64 {
+    /// How far writes can leave their shards to [`Self::tidy`].
+    fn leeway(&self) -> Leeway {
         let disk = self.disk.space().ok().filter(|_| self.defers_rewrites.load(Relaxed));
-        disk.map_or(1.0, |disk| self.totals().leeway(disk.free))
+        disk.map_or(Leeway::NONE, |disk| self.totals().leeway(disk.free))
     }
 
     /// Returns whether it did. Leaves the shard as it is if there is no room for a second copy.

@@ -36,7 +36,7 @@ const GROWTH_PERCENT: std::ops::Range<u64> = 10..38;
 
 #[derive(Clone, Default)]
 struct Manifest {
-    /// The length of the file when it was new and held no garbage, and what patches have added to its rows.
+    /// The length of the file when it was new and held no garbage, and what new objects and patches have added to its rows.
     first_bytes: u64,
     /// For each table, oldest first.
     runs: [Vec<Run>; TABLES.len()],
@@ -240,8 +240,13 @@ impl Shard {
 
     /// The length of the longest block that may hold the key. What cannot be read is left for `get` to report.
     pub(super) fn longest_block(&self, cache: &Cache, table: Table, key: &[u8]) -> usize {
+        self.blocks_for(cache, table, key).max().unwrap_or(0) as usize
+    }
+
+    /// That length for each run that has such a block, oldest first.
+    fn blocks_for(&self, cache: &Cache, table: Table, key: &[u8]) -> impl Iterator<Item = u64> {
         let wanted = fingerprint(key);
-        let longest_in = |run: &Run| {
+        let longest_in = move |run: &Run| {
             let index = cache.index(&self.file, run).ok()??;
             let section = &index.sections[index.section_of(key)?];
             let bytes = cache.directory(&self.file, section.directory).ok()??;
@@ -252,7 +257,7 @@ impl Shard {
                 .map(|(block, _)| block.length)
                 .max()
         };
-        self.runs(table).iter().filter_map(longest_in).max().unwrap_or(0) as usize
+        self.runs(table).iter().filter_map(longest_in)
     }
 
     /// By a walk, so that a loss has the same name and extent however it is found.
@@ -426,6 +431,13 @@ impl Shard {
                         run.push((&row.key, Value::Patch(&patch)))?;
                     }
                     None => {
+                        // Or a store that is being filled would be rewritten again and again, and free nothing.
+                        if row.table == Table::Objects
+                            && self.blocks_for(cache, row.table, &row.key).next().is_none()
+                        {
+                            manifest.first_bytes +=
+                                row.value.as_ref().map_or(0, |it| row.key.len() + it.len()) as u64;
+                        }
                         run.push((&row.key, row.value.as_deref().map_or(Value::Deleted, Value::Whole)))?
                     }
                 }
