@@ -76,6 +76,7 @@ These twelve, in this order, explain most of the design.
 | [own-harm-and-others](own-harm-and-others.md) | Telling a disk's own harm from what it has heard of, lists that were called lost, and the other failures of 40,000 seeds |
 | [flapping-ways-were-marked](flapping-ways-were-marked.md) | Why a way that loses heartbeats is no longer marked as blocked |
 | [absences](absences.md) | Which untidy lists a leader looks at, and where leaders go while a region is away or returns |
+| [spreading-load](spreading-load.md) | Where clients and leaders go when a node fails, and which calls then fail or wait |
 | [waiting-beside-one-harmed-disk](waiting-beside-one-harmed-disk.md) | Waiting for an operator beside one harmed disk |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
