@@ -160,6 +160,7 @@ These twelve, in this order, explain most of the design.
 | [fast-path](fast-path.md) | Reads and edits in healthy shards, cold lists without a job, and why the hosts alone cannot halve the CPU |
 | [cpu-of-claims](cpu-of-claims.md) | Steady Raft without the library's `Ready`, and why 22 cold messages keep a claim dear |
 | [plain-edits](plain-edits.md) | Short ways to merge and collect the common edit; collection at a third, and why a merge still waits for memory |
+| [short-edits](short-edits.md) | An edit's answer is written while its token is warm, and held as bytes; reads go first; why prefetching a few calls ahead failed |
 | [short-reads](short-reads.md) | Reads that give back kept bytes and the same token, and tokens that reuse their memory |
 | [turns-in-two-halves](turns-in-two-halves.md) | What a turn does before the sync and during it; reads at the door, and why they were removed |
 | [one-sender](one-sender.md) | What a node sends and syncs in a beat, and frames that all workers share |

@@ -75,6 +75,7 @@ pub use request::{
 };
 
 pub use replica::node_of;
+pub use shard::plain_edit::HeldAnswer;
 pub use shard::readable::Readable;
 pub use wire::{
     Fact, LoggedEdits, describe_batch, describe_frame, edits_of_batch, facts_of_batch, is_message_name,

@@ -8,7 +8,6 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -277,10 +276,7 @@ struct SlowDisk(TempDir);
 impl SlowDisk {
     fn build() -> Self {
         let folder = TempDir::new().unwrap();
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/slow_disk.c");
-        let mut compiler = Command::new("cc");
-        compiler.args(["-shared", "-fPIC", source, "-o"]).arg(folder.path().join("slow_disk.so"));
-        assert!(compiler.status().unwrap().success());
+        preloadable("slow_disk", folder.path());
         Self(folder)
     }
 

@@ -10,7 +10,7 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::*;
 
-use crate::harness::{Cluster, EAST, PATIENCE, WEST, block_on, new_id};
+use crate::harness::{Cluster, EAST, PATIENCE, WEST, block_on, new_id, preloadable};
 
 async fn connect(cluster: &Cluster, node: &str) -> ListsClient<Channel> {
     ListsClient::connect(format!("http://{}", cluster.grpc(node))).await.unwrap()
@@ -267,6 +267,43 @@ fn a_pipelines_tokens_are_checked_and_heeded_whether_the_door_or_a_worker_opens_
         });
         list.settles_on(json!({"milk": 1}));
     }
+}
+
+#[test]
+fn a_pipelined_edit_is_neither_confirmed_nor_shown_until_the_log_is_synced() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let stall = folder.path().join("stall");
+    let env = [
+        ("LD_PRELOAD", preloadable("stalled_syncs", folder.path())),
+        ("STALLED_SYNCS", stall.display().to_string()),
+    ];
+    let env = env.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
+    let cluster = Cluster::of(trellis_demo::ClusterConfig { env, ..Cluster::config() }.with("shards", 1));
+    let (list, id) = (cluster.list(), new_id());
+    block_on(async {
+        let mut west = connect(&cluster, WEST).await;
+        patiently(async || west.add(AddRequest { id: id.clone(), ..add(&list.name, "milk") }).await).await;
+        // By then the list is in memory, and nothing but the log holds an edit up.
+        let read = ReadRequest { list: list.name.clone(), ..Default::default() };
+        patiently(async || west.read(ReadRequest { ordered: true, ..read.clone() }).await).await;
+
+        std::fs::write(&stall, "").unwrap();
+        let jam = AddRequest { id: new_id(), ..add(&list.name, "jam") };
+        let calls = vec![Some(Call::Add(jam.clone())), Some(Call::Read(read))];
+        let answers = pipeline(&mut west, calls).await;
+        std::fs::remove_file(&stall).unwrap();
+        let (Answer::Error(of_edit), Answer::Error(_)) = (&answers[&1], &answers[&2]) else {
+            panic!("{answers:?}")
+        };
+        assert_eq!((of_edit.code(), &of_edit.id), (ErrorCode::Unknown, &jam.id));
+        patiently(async || west.add(jam.clone()).await).await;
+
+        // Only an edit that has waited for a second copy is told how many there are.
+        let twice = vec![Some(Call::Add(AddRequest { copies: Some(2), ..jam }))];
+        let answer = pipeline(&mut west, twice).await.remove(&1).unwrap();
+        assert!(!matches!(answer, Answer::Edited(Edited { copies: None, .. })), "{answer:?}");
+    });
+    list.settles_on(json!({"jam": 1, "milk": 1}));
 }
 
 #[test]

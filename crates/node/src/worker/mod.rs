@@ -12,7 +12,9 @@ mod copies;
 mod crew;
 mod doze;
 mod errand;
+mod held;
 mod inbox;
+mod intake;
 mod lanes;
 mod pace;
 mod pass_on;
@@ -22,6 +24,7 @@ mod report;
 mod requests;
 mod sender;
 mod sessions;
+mod short_edit;
 mod short_read;
 mod stand_in;
 mod strangers;
@@ -105,6 +108,7 @@ pub struct Worker {
     shedding: ByClass<Shedding>,
     loads: Loads<(ShardId, Key), Pending>,
     tickets: Tickets,
+    held: held::Held<short_edit::Editor>,
     sessions: sessions::Sessions,
     replies: Replies,
     waiting: Waiting,
@@ -150,6 +154,7 @@ impl Worker {
             loads: Loads::new(),
             sessions: Default::default(),
             tickets: Tickets::new(),
+            held: Default::default(),
             replies: Replies::default(),
             waiting: Waiting::default(),
             parcels: BTreeMap::new(),
@@ -233,8 +238,7 @@ impl Worker {
                 self.shedding.iter_mut().for_each(Shedding::queue_ran_empty);
                 return;
             }
-            self.host.prefetch(self.intake.iter().flat_map(|(.., calls)| calls.upcoming()));
-            self.admit_prefetched();
+            self.admit_window();
             self.now = uptime();
             if self.now >= until {
                 // What makes households wait then is not a queue of their own, and shedding them would not shorten it.
@@ -244,19 +248,6 @@ impl Worker {
                 return;
             }
         }
-    }
-
-    fn admit_prefetched(&mut self) {
-        let mut intake = std::mem::take(&mut self.intake);
-        for _ in 0..PREFETCHED {
-            let Some((reply, arrived, calls)) = intake.front_mut() else { break };
-            let (request, sealed) = calls.pop().expect("no batch is empty");
-            self.admit(*reply, *arrived, request, sealed);
-            if calls.is_empty() {
-                intake.pop_front();
-            }
-        }
-        self.intake = intake;
     }
 
     /// Most batches are too small to be worth prefetching alone.
@@ -303,6 +294,7 @@ impl Worker {
             self.take_answer(ticket, answer);
         }
         self.output = output;
+        self.release_held();
         self.send_parcels();
     }
 
@@ -310,6 +302,7 @@ impl Worker {
         if self.now >= self.next_expiry && self.owes_answers() {
             self.next_expiry = self.now + EXPIRE_EVERY;
             self.tickets.shrink();
+            self.expire_held();
             self.shedding.iter_mut().for_each(Shedding::shrink);
             self.expire_requests();
             self.recall_from_the_lost();
@@ -322,7 +315,7 @@ impl Worker {
     }
 
     fn owes_answers(&self) -> bool {
-        !self.tickets.is_empty() || !self.loads.is_empty()
+        !self.tickets.is_empty() || !self.held.is_empty() || !self.loads.is_empty()
     }
 
     /// How long the worker may sleep if nothing arrives.

@@ -411,7 +411,33 @@ impl<O: Object> Host<O> {
         self.shards.get_mut(at)?.as_mut()?.readable_now(&mut self.cx, key, bytes)
     }
 
+    /// Takes an edit of an object in memory, if nothing but the log could hold it up. If not, it changes nothing.
+    #[inline]
+    pub fn edit_now(
+        &mut self,
+        id: ShardId,
+        key: &Key,
+        session: &mut crate::Token,
+        request: &crate::EditRequest,
+    ) -> Option<crate::HeldAnswer> {
+        let at = self.index_of(id)?;
+        let held = self.shards.get_mut(at)?.as_mut()?.edit_now(&mut self.cx, key, session, request)?;
+        self.take_edit(at, |_, _| ());
+        Some(held)
+    }
+
+    /// This batch and all before it are known to be on disk.
+    pub fn last_synced(&self) -> BatchId {
+        self.cx.outbox.last_synced()
+    }
+
     fn take_request(&mut self, mut request: Request, may_overfill: bool) {
+        if let Request { ticket, shard, key, session, action: Action::Edit(edit) } = &mut request
+            && let Some(crate::HeldAnswer { answer, until }) = self.edit_now(*shard, key, session, edit)
+        {
+            let deadline = self.cx.now() + context::REQUEST_LIFE;
+            return self.cx.outbox.answer_after(until, deadline, *ticket, answer);
+        }
         // A reader of the feed asks every shard all the time, and must not keep the quiet ones awake.
         match request.action {
             Action::Feed(from) => return self.take_feed_request(request.ticket, *from, Duration::ZERO),

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_lattice::Key;
+use trellis_lattice::{Key, prefetch_room};
 use trellis_mesh::{Lane, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +17,7 @@ use super::paging::{Paging, Topic};
 use super::queues::Queues;
 use crate::disk::record::Record;
 use crate::message::Message;
+use crate::replication::resend::USUAL_CHANGE_BYTES;
 use crate::{Answer, Job, JobKind, Limits, Refusal, ShardId, Ticket, wire};
 
 /// A frame costs as much as dozens of changes, and nobody waits for live ones, so they go out this often.
@@ -216,6 +217,13 @@ impl Outbox {
         gated.bytes += pieces.len();
     }
 
+    /// For the next change of this node's own.
+    pub fn prefetch_room(&self) {
+        const USUAL_PEERS: usize = 4;
+        let frames = self.live.frames.iter().rev().take(USUAL_PEERS).map(|(.., frame)| frame);
+        frames.chain([&self.batch]).for_each(|it| prefetch_room(it, USUAL_CHANGE_BYTES));
+    }
+
     /// When the live changes that have gathered are due to leave.
     pub fn live_due(&self) -> Option<Duration> {
         (self.live.bytes > 0).then_some(self.next_live)
@@ -274,6 +282,10 @@ impl Outbox {
     pub fn is_log_late(&self, now: Duration) -> bool {
         const LATE_AFTER: Duration = Duration::from_millis(25);
         self.sync_awaited_since.is_some_and(|since| now > since + LATE_AFTER)
+    }
+
+    pub fn last_synced(&self) -> BatchId {
+        self.synced
     }
 
     pub fn is_synced(&self, batch: BatchId) -> bool {

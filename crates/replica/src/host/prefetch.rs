@@ -141,7 +141,8 @@ impl<O> Shard<O> {
             Input::Other => return prefetch(self),
             Input::Read => {
                 self.prefetch_for_read();
-                return prefetch(replica.stability.everywhere());
+                replica.losses.prefetch();
+                return replica.stability.prefetch_everywhere();
             }
             Input::Note => {
                 prefetch(&replica.id);
@@ -155,6 +156,7 @@ impl<O> Shard<O> {
             Input::Edit => {
                 prefetch(&replica.streams);
                 prefetch(&replica.sent);
+                replica.stability.prefetch_everywhere();
             }
             Input::Progress => {
                 prefetch(&replica.streams);

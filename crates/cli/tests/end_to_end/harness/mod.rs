@@ -79,3 +79,12 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { tokio::time::timeout(5 * PATIENCE, future).await.expect("the test hung") })
 }
+
+/// Compiles one of these tests' C files into the folder, and gives the value for `LD_PRELOAD`.
+pub fn preloadable(name: &str, folder: &std::path::Path) -> String {
+    let source = format!("{}/tests/end_to_end/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = folder.join(format!("{name}.so")).display().to_string();
+    let mut compiler = std::process::Command::new("cc");
+    assert!(compiler.args(["-shared", "-fPIC", &source, "-o", &library]).status().unwrap().success());
+    library
+}
