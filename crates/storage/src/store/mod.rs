@@ -15,10 +15,11 @@
 //! carry along until the caller has repaired it. A file that lost rows is kept for good, under another name.
 //!
 //! [`catalog`] commits; [`shard`] decides what to write and when to merge; [`run`], [`value`] and [`piece`] are
-//! the format; [`merge`] walks runs; [`cache`] bounds the memory.
+//! the format; [`merge`] walks runs; [`cache`] bounds the memory; [`filter`] lets a read skip runs.
 
 mod cache;
 mod catalog;
+mod filter;
 mod gap;
 mod merge;
 mod open;
@@ -56,6 +57,8 @@ use shard::Shard;
 const REMAINS: &str = ".damaged";
 /// A rewrite that found no room is tried again once there is more, or else after it has been due this often.
 const PUT_OFF_TIMES: u32 = 60;
+/// Filters have one part in so many of the memory.
+const FILTERS_DIVISOR: usize = 8;
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(250);
 
 /// The shard that a file in the store's folder holds, if any.
@@ -159,6 +162,8 @@ pub struct ObjectStore {
     sizes: Sizes,
     catalog: Catalog,
     cache: Cache,
+    /// From this on, new runs get no filter.
+    max_filter_bytes: u64,
     /// Each shard as last committed. A reader keeps what it took, even once the file is removed.
     shards: RwLock<BTreeMap<u32, Arc<Shard>>>,
     /// Of all of them. Many writes ask, and a sum would visit every shard.
@@ -204,13 +209,15 @@ impl ObjectStore {
         options: StoreOptions,
         sizes: Sizes,
     ) -> Result<Self, StoreError> {
-        let cache = Cache::new(options.memory_bytes);
+        let max_filter_bytes = options.memory_bytes / FILTERS_DIVISOR;
+        let cache = Cache::new(options.memory_bytes - max_filter_bytes);
         let open::Opened { catalog, shards, catalog_was_damaged } = open::open(&disk, &cache, sizes)?;
         Ok(Self {
             disk,
             sizes,
             catalog,
             cache,
+            max_filter_bytes: max_filter_bytes as u64,
             totals: Mutex::new(shards.values().fold(Totals::default(), |sum, it| sum.plus(it.totals()))),
             shards: RwLock::new(shards),
             turns_to_write: Mutex::default(),
@@ -294,9 +301,10 @@ impl ObjectStore {
     }
 
     pub fn stats(&self) -> StoreStats {
+        let totals = *self.totals();
         StoreStats {
-            disk_bytes: self.totals().bytes,
-            memory_bytes: self.cache.bytes(),
+            disk_bytes: totals.bytes,
+            memory_bytes: self.cache.bytes() + totals.filter_bytes,
             appended_bytes: self.appended_bytes.load(Relaxed),
             rewritten_bytes: self.rewritten_bytes.load(Relaxed),
             scrubbed_bytes: self.scrubbed_bytes.load(Relaxed),
@@ -340,7 +348,8 @@ impl ObjectStore {
                 Arc::new(Shard::create(&*self.disk, FileId { shard: number, generation: 0 }, self.sizes)?)
             }
         };
-        match old.with_rows(&self.cache, rows).and_then(|new| self.commit(&old, new)) {
+        let has_room_for_filters = self.totals().filter_bytes < self.max_filter_bytes;
+        match old.with_rows(&self.cache, rows, has_room_for_filters).and_then(|new| self.commit(&old, new)) {
             Ok(bytes) => {
                 self.appended_bytes.fetch_add(bytes - old.bytes(), Relaxed);
                 self.rewrite_if(number, |shard| {
@@ -547,7 +556,9 @@ impl Store for ObjectStore {
         let (number, rows) = (shard_of(&row.key).ok_or(StoreError::MixedShards)?, [row]);
         self.when_there_is_room(number, || {
             match self.shard(number) {
-                Some(old) => self.replace(old, |_, next| next.with_rows(&self.cache, &rows)).map(drop)?,
+                Some(old) => {
+                    self.replace(old, |_, next| next.with_rows(&self.cache, &rows, false)).map(drop)?
+                }
                 None => self.append(number, &rows)?,
             }
             self.fenced().as_mut().map(|fenced| fenced.insert(number));

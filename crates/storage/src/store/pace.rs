@@ -17,6 +17,8 @@ pub(super) struct Totals {
     pub garbage: u64,
     /// The garbage that makes a rewrite due.
     pub due_garbage: u64,
+    /// In memory.
+    pub filter_bytes: u64,
 }
 
 impl Totals {
@@ -29,6 +31,7 @@ impl Totals {
         self.bytes = self.bytes + new.bytes - old.bytes;
         self.garbage = self.garbage + new.garbage - old.garbage;
         self.due_garbage = self.due_garbage + new.due_garbage - old.due_garbage;
+        self.filter_bytes = self.filter_bytes + new.filter_bytes - old.filter_bytes;
     }
 
     pub fn leeway(self, free_bytes: u64) -> Leeway {
@@ -82,8 +85,13 @@ mod tests {
     #[test]
     fn garbage_may_take_half_the_room_and_is_freed_the_faster_the_nearer_it_comes_to_that() {
         let with = |garbage, free| {
-            Totals { bytes: 12 * GB + garbage * GB, garbage: garbage * GB, due_garbage: 3 * GB }
-                .leeway(free * GB)
+            Totals {
+                bytes: 12 * GB + garbage * GB,
+                garbage: garbage * GB,
+                due_garbage: 3 * GB,
+                filter_bytes: 0,
+            }
+            .leeway(free * GB)
         };
         assert_eq!([0, 6, 21, 500].map(|free| with(0, free).limit()), [1.0, 1.0, 6.0, MAX_LOOSENESS]);
         let in_21_gb = |garbage| with(garbage, 21 - garbage);
@@ -107,7 +115,7 @@ mod tests {
             let (now, written) = (step as f64 / 5.0, step % garbage.len());
             garbage[written] += CHECKPOINT;
             let all = garbage.iter().sum();
-            let leeway = Totals { bytes: 0, garbage: all, due_garbage }.leeway(room - all);
+            let leeway = Totals { garbage: all, due_garbage, ..Totals::default() }.leeway(room - all);
             let looseness = |shard: usize| garbage[shard] as f64 / due(shard) as f64;
             let by_write = Some(written).filter(|it| looseness(*it) > leeway.limit());
             let loosest = (0..garbage.len()).max_by(|a, b| looseness(*a).total_cmp(&looseness(*b)));

@@ -17,6 +17,7 @@ use std::ops::Range;
 use trellis_replica::store::LASTING;
 
 use super::StoreError;
+use super::filter::{Filter, KeyHash};
 use super::piece::{Appender, Extent, Fields, put_number};
 use super::value::Value;
 
@@ -37,7 +38,7 @@ pub(super) fn recorded_at(value: &[u8]) -> Option<u64> {
     value.first_chunk().copied().map(u64::from_be_bytes)
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Run {
     pub(super) index: Extent,
     pub(super) bytes: u64,
@@ -45,6 +46,7 @@ pub(super) struct Run {
     pub(super) deletions: u64,
     /// The latest [`recorded_at`] of its values. If some are [`LASTING`], it is that plus the latest of the others.
     pub(super) latest: Option<u64>,
+    pub(super) filter: Option<Filter>,
 }
 
 impl Run {
@@ -64,15 +66,17 @@ pub(super) struct RunWriter<'a, 'file> {
     blocks: Vec<u8>,
     rows_in_block: u64,
     has_lasting: bool,
+    /// If the run is to have a filter.
+    hashes: Option<Vec<KeyHash>>,
 }
 
 impl<'a, 'file> RunWriter<'a, 'file> {
-    pub(super) fn new(out: &'a mut Appender<'file>) -> Self {
+    pub(super) fn new(out: &'a mut Appender<'file>, has_filter: bool) -> Self {
         let start = out.piece_offset();
         let index = Extent { offset: start, length: 0 };
         Self {
             out,
-            run: Run { index, bytes: 0, values: 0, deletions: 0, latest: None },
+            run: Run { index, bytes: 0, values: 0, deletions: 0, latest: None, filter: None },
             start,
             index: Vec::new(),
             section_start: start,
@@ -80,6 +84,7 @@ impl<'a, 'file> RunWriter<'a, 'file> {
             blocks: Vec::new(),
             rows_in_block: 0,
             has_lasting: false,
+            hashes: has_filter.then(Vec::new),
         }
     }
 
@@ -99,6 +104,7 @@ impl<'a, 'file> RunWriter<'a, 'file> {
         block.extend_from_slice(key);
         block.extend_from_slice(value.unwrap_or_default());
         self.fingerprints.push(fingerprint(key));
+        self.hashes.iter_mut().for_each(|hashes| hashes.push(KeyHash::of(key)));
         self.rows_in_block += 1;
         self.run.values += u64::from(value.is_some());
         self.run.deletions += u64::from(value.is_none());
@@ -131,7 +137,8 @@ impl<'a, 'file> RunWriter<'a, 'file> {
         }
         self.out.piece().append(&mut self.index);
         let index = self.out.finish_piece()?;
-        Ok(Some(Run { index, bytes: index.end() - self.start, ..self.run }))
+        let filter = self.hashes.as_deref().map(Filter::of);
+        Ok(Some(Run { index, bytes: index.end() - self.start, filter, ..self.run }))
     }
 
     fn finish_block(&mut self) -> Result<(), StoreError> {

@@ -14,6 +14,7 @@ use trellis_replica::IdTimes;
 use trellis_replica::store::{Hole, Row, ScrubCursor, Table, Visitor, WouldBlock};
 
 use super::cache::Cache;
+use super::filter::{Filter, KeyHash};
 use super::gap::{Gap, hidden_runs};
 use super::merge::{Runs, Trust, Walk};
 use super::pace::Totals;
@@ -82,6 +83,7 @@ impl Manifest {
                     values: count(fields)?,
                     deletions: count(fields)?,
                     latest: fields.number()?.checked_sub(1),
+                    filter: None,
                 });
             }
         }
@@ -227,8 +229,11 @@ impl Shard {
         if !self.gaps(table).is_empty() {
             return Err(WouldBlock);
         }
-        let wanted = fingerprint(key);
-        for run in self.runs(table).iter().rev() {
+        // Where a run is unreadable, this must find the same hole as any other read.
+        let (wanted, hash, is_flawed) = (fingerprint(key), KeyHash::of(key), self.file.is_flawed());
+        let may_hold =
+            |run: &&Run| is_flawed || run.filter.as_ref().is_none_or(|filter| filter.may_hold(hash));
+        for run in self.runs(table).iter().rev().filter(may_hold) {
             match self.find(|file, piece| Ok(file.read_cached(piece)), cache, run, (key, wanted)) {
                 Ok(Found::Nothing) => {}
                 Ok(Found::Value(Value::Patch(_)) | Found::Unreadable) | Err(_) => return Err(WouldBlock),
@@ -412,18 +417,24 @@ impl Shard {
     }
 
     /// The shard with these rows added, synced. They must be sorted by table and key, each key once.
-    pub(super) fn with_rows(&self, cache: &Cache, rows: &[Row]) -> Result<Self, StoreError> {
+    pub(super) fn with_rows(
+        &self,
+        cache: &Cache,
+        rows: &[Row],
+        has_room_for_filters: bool,
+    ) -> Result<Self, StoreError> {
         let mut out = Appender::new(&self.file, self.end, None);
         out.expect(rows.iter().map(|row| row.key.len() + row.value.as_ref().map_or(0, Vec::len)).sum());
         let mut manifest = self.manifest.clone();
         let fresh = OnceCell::new();
         for rows in rows.chunk_by(|a, b| a.table == b.table) {
             let runs = &mut manifest.runs[rows[0].table as usize];
-            if let Some((first, merged)) = self.merge_young(&mut out, cache, rows[0].table)? {
+            let has_filter = has_room_for_filters && rows[0].table == Table::Objects && !runs.is_empty();
+            if let Some((first, merged)) = self.merge_young(&mut out, cache, rows[0].table, has_filter)? {
                 runs.truncate(first);
                 runs.extend(merged);
             }
-            let mut run = RunWriter::new(&mut out);
+            let mut run = RunWriter::new(&mut out, has_filter);
             for row in rows {
                 match self.patch_for(&fresh, row)? {
                     Some((patch, growth)) => {
@@ -454,6 +465,7 @@ impl Shard {
         out: &mut Appender,
         cache: &Cache,
         table: Table,
+        has_filter: bool,
     ) -> Result<Option<(usize, Option<Run>)>, StoreError> {
         let (runs, gaps) = (self.runs(table), self.gaps(table));
         if runs.len() < self.file.sizes.max_runs || self.file.is_flawed() {
@@ -463,7 +475,8 @@ impl Shard {
         let has_older_runs = first > 0 || !gaps.is_empty();
         let (young, mut found) = (Runs { runs: &runs[first..], ..self.table(cache, table) }, Vec::new());
         let keep = |(_, value): Entry, _| has_older_runs || value.bytes().is_some() || table == Table::Bases;
-        let merged = merge_into(out, young, Walk { has_older_runs, ..Walk::default() }, &mut found, keep)?;
+        let run = RunWriter::new(out, has_filter && first > 0);
+        let merged = merge_into(run, young, Walk { has_older_runs, ..Walk::default() }, &mut found, keep)?;
         Ok(found.is_empty().then_some((first, merged)))
     }
 
@@ -506,14 +519,14 @@ impl Shard {
             let is_live =
                 |value: Value<&[u8]>| value.bytes().is_some_and(|value| !is_expired(table, value, expired));
             let keep = |(_, value): Entry, trust| trust == Trust::Sound && is_live(value);
-            let sound = merge_into(&mut out, old, walk, &mut gaps, keep)?;
+            let sound = merge_into(RunWriter::new(&mut out, false), old, walk, &mut gaps, keep)?;
             gaps.retain(|gap| !gap.has_expired(expired));
             let mut outdated = None;
             if !gaps.is_empty() {
                 // By key, not by trust: a piece that failed just now may be readable this time.
                 let (known, mut found) = (gaps.clone(), self.gaps(table).to_vec());
                 let keep = |(key, value): Entry, _| hidden_runs(&known, key).is_some() && is_live(value);
-                outdated = merge_into(&mut out, old, walk, &mut found, keep)?;
+                outdated = merge_into(RunWriter::new(&mut out, false), old, walk, &mut found, keep)?;
                 found.retain(|gap| known.iter().all(|known| known.hole != gap.hole));
                 gaps.extend(found.into_iter().filter(|gap| !gap.has_expired(expired)));
             }
@@ -538,6 +551,7 @@ impl Shard {
             bytes: self.bytes(),
             garbage: self.garbage().min(self.bytes()),
             due_garbage: self.due_garbage(),
+            filter_bytes: self.all_runs().flat_map(|run| &run.filter).map(Filter::memory_bytes).sum(),
         }
     }
 
@@ -594,13 +608,12 @@ impl Shard {
 }
 
 fn merge_into(
-    out: &mut Appender,
+    mut run: RunWriter,
     runs: Runs,
     walk: Walk,
     gaps: &mut Vec<Gap>,
     keep: impl Fn(Entry, Trust) -> bool,
 ) -> Result<Option<Run>, StoreError> {
-    let mut run = RunWriter::new(out);
     let copy = |entry: Entry, trust| match keep(entry, trust).then(|| run.push(entry)) {
         Some(Err(error)) => ControlFlow::Break(error),
         _ => ControlFlow::Continue(()),
