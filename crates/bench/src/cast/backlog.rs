@@ -68,7 +68,14 @@ impl Backlog {
         let session = |list: &String, route: &Route| client.session(list.as_str()).via(route.clone());
         let mark = async |(number, list): (u32, &String), (name, route): &(String, Route)| {
             tokio::time::sleep_until((from + (until - from) * number / self.marked_lists).into()).await;
-            session(list, route).add(name, 1).await
+            let first = session(list, route).add(name, 1).await;
+            // Every generator waits for every mark, and cannot know that this one was refused.
+            let mut is_taken = first.is_ok();
+            while !is_taken && Instant::now() < scene.timing.end {
+                tokio::time::sleep(ASK_AGAIN_AFTER).await;
+                is_taken = session(list, route).add(name, 1).await.is_ok();
+            }
+            first
         };
         let marking = (0..).zip(&marks).flat_map(|list| regions.iter().map(move |region| (list, region)));
         for refused in join_all(marking.map(|(list, region)| mark(list, region)))
