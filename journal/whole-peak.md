@@ -116,7 +116,7 @@ trace cut off the items' names. None of the lists was in the sampled history. [S
 
 ## The second run at full size
 
-It followed the changes for [one slow node](one-slow-node.md), and asked the second question again. [Scaling](../docs/scaling.md) has the figures of its faults.
+It followed the changes for [one slow node](one-slow-node.md), and asked the second question again. [The table below](#the-figures-of-both) has its faults.
 In ten minutes on fresh lists, `1bf1b578` failed 44,874 of 732 million calls, at 33 µs an operation. Claim p99 was 379 ms, and 1,065 in the worst ten seconds. Each machine lost 2 to 9% of its time to other tenants.
 Ten more minutes after the faults, on `c794db6e`, failed 6.7% at 56 µs.
 
@@ -137,7 +137,7 @@ during the cut, which the benchmark counts as violations.
 It followed the changes for [restarts under load](restarts-under-load.md), with a [profile-guided build](pgo.md). Do fifteen nodes now carry the peak for ten minutes,
 and then through power losses, a backlog and a refill?
 
-**No, and it was worse than the second run.** [Scaling](../docs/scaling.md) has the figures. In the 97th second, a crowded log began a round of checkpoints while central-1 was losing 30% of its time to other tenants.
+**No, and it was worse than the second run.** [The table below](#the-figures-of-both) has the figures. In the 97th second, a crowded log began a round of checkpoints while central-1 was losing 30% of its time to other tenants.
 That node shed, its shoppers went to the others, and within 20 s the links of all five of its group counted as full. Six minutes later each of the five was 11 to 23 million edits behind, and copied at most 450 lists a second.
 All replicas were alike within a minute of the load's end.
 
@@ -145,6 +145,30 @@ We gave up the runs with faults, and used the machines to find [the controller's
 
 The machines differed far more than the builds. North's three nodes did the same work, on 3.1, 1.6 and 3.5 cores. The one with 1.6 lost no time to other tenants, and later served twice its usual calls without shedding.
 So this run says nothing about what the profile-guided build or the other changes gain. A fair test needs machines of our own.
+
+## The figures of both
+
+Each row ran once ([reports](reports/second-and-third-peak.json)). [A fourth run](fourth-peak.md) followed.
+
+| What | Commit | Target | Measured | |
+|---|---|---|---|---|
+| Ten minutes of the peak | `31dc609e` | no failure | 3.0% of the calls failed, and 2.3% of the claims, nearly all as `overloaded`. None failed in the first 90 s | **missed** |
+| Claim p99, and its worst ten seconds | | 180 and 195 ms | endless, since over 1% failed. A usual second of those first 90 had 263 ms | **missed** |
+| CPU for an operation | | 10 µs | 44 µs | **missed** |
+| Every answer is right | | no violation | none by the benchmark's ledger. In the end 7.3 million lists were alike at all replicas | met |
+| A node, then a region, loses power | `1bf1b578` | worst ten seconds 350 ms | 762 and 987 ms while they were down. Their return overloaded the cluster, and 5% of the run's calls failed | **missed** |
+| The same | | nothing acknowledged is lost | no violation | met |
+| A region returns with 36 million edits, and is cut again in mid-merge | `1bf1b578` | claims within 1.15×; alike in 60 s | up to a quarter of west's calls failed. All had caught up 155 s after the second heal, of which the last 60 were without load | **missed** |
+| An empty node refills | | in 5 minutes, with claim p99 within 1.1× | | not measured |
+| Three times the peak; from 5 to 50 machines | | the same waits; 9× | | not measured |
+
+- `31dc609e`, a profile-guided build, had a congestion controller that [throttled busy machines](capped-links.md#the-eager-cuts-are-taken-back).
+  `1bf1b578` lacked the changes for [restarts under load](restarts-under-load.md). On calmer machines it [answered 99.99% of the peak](#the-second-run-at-full-size).
+- Other tenants took from none to 27% of each machine of `31dc609e`, and half for seconds on end. We had replaced the two worst machines before the run. The generators sent 35 ms late at p99, which is in the waits.
+- Only half of the generators finished their checks of the backlog's run. Those found no violation.
+- `trellis check` was not run on the histories.
+
+The single runs on one machine that [Scaling](../docs/scaling.md#on-one-machine) gives were of `108d5686`.
 
 ## The soaks
 
