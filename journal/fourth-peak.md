@@ -86,7 +86,7 @@ The hot list's history has 300,000 attempts. The build's own checker found four 
 The checker has since learnt of [blurred tokens at a lagging replica](bugs/blurred-token-at-a-lagging-replica.md), independently of this run, and now finds none. It could not trace the tokens of 91,000 of those attempts.
 
 Not traced: 422 calls failed with `behind` and 8 with `no_majority` that the benchmark could not put down to a fault. It allows a dead node 200 ms of unspread edits, and these nodes were often later than that.
-The hot list's run had a claim p99 of about 450 ms even before the heat and the faults. It followed the backlog by three minutes, and central-1 was still losing much of its machine.
+The hot list's run had a claim p99 of about 450 ms even before the heat and the faults. It followed the backlog by under four minutes, but we do not know the cause.
 
 ## Faults of our own tools
 
