@@ -40,3 +40,6 @@ Steps behind a lost turn are taken again, and their outcomes may be lost too (`l
 
 One seed in ten has the feature `sales`. It is drawn aside, so the other seeds run as before. The checker holds a keep to the holder and to its new end, a receipt to `expect`,
 and `changed` to the list in its answer. It cannot judge a `changed` that is `brief`. The audit draws and judges all three.
+
+Of 1,800 seeds with `--with sales`, one failed: 944 at `0594c519`, with "a sound disk would refuse a word". It is open, and no answer was wrong.
+A node had a hole in the store of a shard that it had handed over. That shard does not count as having only rot (`ShardStatus::take_a_word`), so `trellis vouch` would be refused for the node's sound shard.

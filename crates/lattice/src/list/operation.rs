@@ -313,3 +313,18 @@ impl<'a> Outcome<'a> {
         reader.finish().map(|()| outcome)
     }
 }
+
+/// Logs hold these bytes, and replicas that hashed items in different ways would decide a checkout differently.
+#[test]
+fn the_operations_of_format_6_keep_their_bytes() {
+    let items = ItemsDigest::of([("milk", 2), ("tea", 300)]);
+    assert_eq!(items.0, digest(&SHA256, b"\x04milk\x04\x03tea\xd8\x04").as_ref());
+    let checkout = Operation::CheckoutExpecting { shopper: "ann", round: 7, items };
+    let keep = Operation::Keep { items: Names(b"\x03tea"), shopper: "ann", for_s: NonZeroU32::new(9) };
+    for (operation, bytes) in [
+        (checkout, [b"\x05\x07\x20", &items.0[..], b"\x03ann"].concat()),
+        (keep, b"\x06\x09\x04\x03tea\x03ann".to_vec()),
+    ] {
+        assert_eq!((operation.encode(), Operation::decode(&bytes)), (bytes.clone(), Ok(operation)));
+    }
+}
