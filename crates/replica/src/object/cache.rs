@@ -52,6 +52,17 @@ pub struct Lists {
     pub dirty: VecDeque<Key>,
 }
 
+impl Lists {
+    /// The object stays in memory until the checkpoint after this `generation` has written it.
+    #[inline]
+    pub fn note_unstored<O>(&mut self, slot: &mut Slot<O>, generation: u64) {
+        slot.saved_by = generation + 1;
+        if !std::mem::replace(&mut slot.listed_dirty, true) {
+            self.dirty.push_back(slot.key.clone());
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Evicted {
     pub seen: Seen,

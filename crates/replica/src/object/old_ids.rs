@@ -80,6 +80,10 @@ impl OldIds {
     }
 }
 
+fn spill_boundary(cx: &Context) -> u64 {
+    (cx.clock.wall_micros / 1000).saturating_sub(cx.settings.limits.spilled_id_age.as_millis() as u64)
+}
+
 impl Replica {
     /// Recovery merges edits of any age from outside the list's tasks. So a shard that has any of that to do uses whole lists.
     fn may_use_thin_lists(&self) -> bool {
@@ -149,15 +153,18 @@ impl<O: Object> Slot<O> {
         deltas().filter_map(|delta| earliest_id_of_delta(delta)).min()
     }
 
+    fn may_spill(&self, cx: &Context, replica: &Replica) -> bool {
+        cx.format() >= FORMAT_6
+            && self.busy.is_none()
+            && !self.old_ids.is_being_read()
+            && self.old_ids.stored.as_ref().is_none_or(|it| it.unstored.is_none())
+            && replica.may_use_thin_lists()
+    }
+
     /// Just before a checkpoint encodes its row. Says what must be written with that, in place of any earlier answer.
     pub fn spill_ids(&mut self, cx: &mut Context, replica: &Replica) -> Option<BlockChange> {
         let (limits, stored) = (&cx.settings.limits, self.old_ids.stored.as_deref());
-        let may_spill = cx.format() >= FORMAT_6
-            && self.busy.is_none()
-            && !self.old_ids.is_being_read()
-            && stored.is_none_or(|it| it.unstored.is_none())
-            && replica.may_use_thin_lists();
-        let before = (cx.clock.wall_micros / 1000).saturating_sub(limits.spilled_id_age.as_millis() as u64);
+        let (may_spill, before) = (self.may_spill(cx, replica), spill_boundary(cx));
         let sound = stored.filter(|it| !it.is_damaged).map(|it| &it.spilled);
         let change =
             match may_spill.then(|| self.object.spill_ids(sound, before, limits.spilled_ids)).flatten() {
@@ -186,6 +193,18 @@ impl<O: Object> Shard<O> {
             cx.outbox.run(Job { shard: self.replica.id, work: Work::ReadIds(key.clone(), blocks) });
         }
         self.cache.park_for_ids(cx, key, task);
+    }
+
+    /// For a list that has just been read. Its row may be from before format 6, or from when its ids were young. Unless
+    /// it were edited, it would then be as large at every read.
+    pub fn store_again_if_it_would_spill(&mut self, cx: &Context, key: &Key) {
+        let Some(slot) = self.cache.slots.get_mut(key) else { return };
+        if slot.object.has_ids_to_spill(spill_boundary(cx), cx.settings.limits.spilled_ids)
+            && slot.may_spill(cx, &self.replica)
+            && cx.can_write()
+        {
+            self.cache.lists.note_unstored(slot, self.replica.checkpoints.generation);
+        }
     }
 
     pub fn on_ids_read(&mut self, cx: &mut Context, key: &Key, asked: &Blocks, blocks: &[Bytes]) {

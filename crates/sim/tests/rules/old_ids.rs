@@ -52,6 +52,40 @@ fn new_edits_and_claims_leave_a_list_thin() {
 }
 
 #[test]
+fn a_list_from_before_format_6_becomes_thin_though_it_is_only_read() {
+    tell(&format!(
+        "
+        with format 5
+        with tiny limits
+        with outcomes for 4000
+        ann@west add milk 1 own       -> ok
+        cat@west add eggs 1 queued    -> ok
+        dan@west add rice 1 own       -> ok
+        wait 1000
+        bob@west checkout 0           -> won, eggs 1, milk 1, rice 1
+        wait 80000
+        bob@west claim tea session    -> absent
+        wait 80000
+        bob@west claim tea session    -> absent
+        wait 1000
+        checkpoint {EVERYONE}
+        finalise
+        cut north
+        crash north
+        start north
+        wait 1000
+        eve@north read                -> empty, unverified
+        checkpoint north
+        thin north
+        heal
+        settle
+        {}
+    ",
+        repeats_at("north")
+    ));
+}
+
+#[test]
 fn a_late_repeat_counts_once_also_after_a_restart() {
     let (east, north) = (repeats_at("east"), repeats_at("north"));
     tell_of_a_thin_list(&format!("{east} \n crash north \n heal \n settle \n {north}"));

@@ -236,7 +236,18 @@ impl Items {
         self.settled().forgotten.ids.spilled()
     }
 
-    pub fn spill_ids(&mut self, stored: Option<&Spilled>, mut before: u64, min_ids: usize) -> Option<Spill> {
+    pub fn spill_ids(&mut self, stored: Option<&Spilled>, before: u64, min_ids: usize) -> Option<Spill> {
+        let before = self.spillable_before(stored, before, min_ids)?;
+        self.settled.as_mut()?.forgotten.ids.spill(stored, before, min_ids)
+    }
+
+    pub fn has_ids_to_spill(&self, before: u64, min_ids: usize) -> bool {
+        self.spillable_before(None, before, min_ids)
+            .is_some_and(|before| self.settled().forgotten.ids.clone().spill(None, before, min_ids).is_some())
+    }
+
+    /// Lowers the boundary to the earliest dated row. None if the list is not worth a closer look.
+    fn spillable_before(&self, stored: Option<&Spilled>, mut before: u64, min_ids: usize) -> Option<u64> {
         let lists = self.settled().forgotten.ids.0.as_deref()?;
         let (whole, marked) = lists.count_before(before);
         let may_reuse = stored.is_some() && lists.spilled.is_none();
@@ -248,7 +259,7 @@ impl Items {
                 pile.rows().filter_map(|row| if is_bequest(&row) { Some(0) } else { row.age.millis() });
             before = millis.fold(before, u64::min);
         });
-        self.settled.as_mut()?.forgotten.ids.spill(stored, before, min_ids)
+        Some(before)
     }
 
     pub fn restore_ids(&mut self, blocks: &mut dyn Iterator<Item = &[u8]>) -> Result<(), Malformed> {
