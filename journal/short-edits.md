@@ -8,7 +8,7 @@ Half of that was for the one call in four that is an edit. That is 24 µs each, 
 The rest was carrying the edit about, and mostly its token.
 
 - A token is half a dozen blocks of memory. It was opened into the spare one that had been recycled last, often by another core.
-- It waited in the outbox for the sync. Then it was encoded and sealed, often on the log's thread, which found every block in the worker's cache. That alone took 4 µs an edit.
+- It waited in the outbox for the sync. Then it was encoded and sealed, often on the log's thread, which found every block in the worker's cache. Answering took about 4 µs an edit.
 - The request was cloned, its token's text was copied, and a ticket's record was written, to be read after the sync.
 - The list was looked up twice, and the gate's three questions each found a cold line of the shard.
 
@@ -19,7 +19,7 @@ All of a call took 6.6 allocations, of which 1.3 were in these rows. So their nu
 
 A read must wait for memory three times in a row: the place in the shard's table, the slot, and the kept bytes. That is about 20 lines on three pages, and the seal takes 0.15 µs.
 An edit needs the list's rows in place of the kept bytes, about 35 lines, and appends to six buffers. It opens one token and seals another, and needs to keep nothing but 230 bytes until the sync.
-With the waits overlapped, that is an estimated 0.6 µs a read and 3 µs an edit. **Neither is near:** they now take about 5 and 17, with the door's decoding.
+With the waits overlapped, that is an estimated 0.6 µs a read and 3 µs an edit. **Neither is near:** they now take about 5 and 18, with the door's decoding.
 
 ## How it was measured
 
@@ -54,7 +54,8 @@ Neither run had a failed call or a violation.
 4. **Room in buffers.** The next few lines of the answers, the log's batch, the peers' frames and the changes for resending are asked for before they are written.
 5. **A view's room** outlasts one change, so that an edit and the read after it free and allocate nothing. A second change with no read in between frees it.
 
-**What it costs.** There is now a second place where answers wait for a sync, and the simulator does not run it. A test on real processes stalls the syncs and expects `unknown`.
+**What it costs.** There is now a second place where answers wait for a sync, and the simulator does not run it. A test on real processes stalls the syncs and expects `unknown`. It fails if the answer is not held.
+On a stalled disk such an edit gets that error after 4.7 s, by the worker's deadline, where the host's gave it after 4.5.
 Households' edits, single calls, long edits and those with `copies: 2` still take a ticket, and gain only the skipped gate.
 
 ## What failed
@@ -68,4 +69,6 @@ what follows it, and only a sweep lets those walks overlap.
 - **A smaller slot, or a header of two lines.** A read touches most of its ten lines, but on one page, and the wait is for the page.
 - **Pools for the buffers of calls and answers.** Their allocation takes about 0.2 µs a call in all.
 - **A new encoding for tokens.** Reading and writing them takes about 0.6 µs a call, and sealing 0.3.
+- **Cheaper names while a replica lags.** A list with 32 or more edits that some replica lacks keeps no record of them, so each read searches its rows. In [the fourth peak](fourth-peak.md) finding such edits
+  took a tenth of the workers' time at a lagging node's peer. A longer record would need up to twice the list's own memory, just when the cache is fullest.
 - **HTTP/1.1 at 400,000 calls a second.** That allows 20 µs a call, and [the kernel alone took 22](lean-door.md#wrong-guesses-and-what-is-left).
