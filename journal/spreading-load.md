@@ -9,7 +9,8 @@ The runs here had five nodes and the generator on four cores, in the `quick` pro
 
 ## What failed, and who waited
 
-That run had 35 failed calls of 3.6 million. The worst ten seconds' p99 was 281 ms after north's loss, and 222 after west's. Neither led many shards. Both were level within 8 s of their start.
+That run had 35 failed calls of 3.6 million. The worst ten seconds' p99 was 365 ms. Both nodes were level within 8 s of their start.
+The figure of a stretch understates that, since the slowest claims are sent just before its fault.
 Two more runs recorded half of all attempts, with `--history`.
 
 | Calls | Cause |
@@ -19,7 +20,7 @@ Two more runs recorded half of all attempts, with `--history`.
 | Claims of 440 to 620 ms | They were under way at the dead node: up to 155 ms old, 150 until the client left, and 270 to 300 for the repeat. With west's 30% of the traffic, that is 0.5% of ten seconds |
 | Claims of 300 to 570 ms | Their leader had died. They all ended 440 to 535 ms after it did |
 
-**The target is missed for a region that leads half of the shards.** Claims that enter during a quarter of a second wait over 300 ms, which is 1.25% of ten seconds, and its own clients add 0.2%. The takeover would have to end 100 ms sooner.
+**The target is missed for a region that leads half of the shards.** By those times, claims that enter during a quarter of a second wait over 300 ms, which is 1.25% of ten seconds, and its own clients add 0.2%. The takeover would have to end 100 ms sooner.
 
 | Option | |
 |---|---|
@@ -57,6 +58,42 @@ Under load the shards then moved over 75 to 150 s, while the claim p99 was about
 | **The same, as soon as no entry is tentative** | Chosen. It holds for 20 s after the node's start |
 
 **A failed node.** When north went, south was the only best seat, and took all 34 shards. A seat that is away now counts as a shunned one does, so the best two of the others share. [All four](absences.md#spreading-a-failed-regions-leaders-rejected) was rejected before.
+
+## The same run afterwards
+
+| | Before | After |
+|---|---|---|
+| Failed calls that the contract does not demand | 1 | 0, by chance |
+| Claim p99 in the worst ten seconds, ms | 365 | 334, though north now led 9 shards of 21 |
+| While a node is away | 240 | 176 |
+| In a second before the first fault | about 192 | about 165 |
+| Reads a second at the busiest region while west is away | 9,900 | 6,800 |
+| North away: shards at central and south | 2 and 11, with 8 at west | 4 and 17 |
+
+The changes were not timed apart. The reads show the clients' share, and the second before the fault the first placement's.
+
+## One budget for background work: not kept
+
+A worker's copying, serving, sweeps and scrubs were held to a share of its time. That share grew while the worker was idle for over a fifth of the time, shrank otherwise, and never fell below a 24th.
+Each message cost at least 40 µs, since loading its list is mostly not timed. It replaced the smaller slice that a catch-up gets while clients are late. The code is on the branch `kept/spread-budget`.
+
+North was cut off for 70 s in `slice-backlog.toml`, at scale 0.04. That fills about nine tenths of the four cores, and not 70%.
+
+| | The share never shrinks | The budget |
+|---|---|---|
+| Level after, s | 23 | 61, of which the last 6 had no load |
+| Calls shed during the merge | 0 | 156 |
+| Claim p99 of a second during the merge, ms | 310 to 510 | 420 to 790 |
+
+A compiler disturbed the first run's cut, but not its merge. A first version cut the share by three tenths whenever 100 ms had too little idle time. Hiccups then held it at the floor, and it took 59 s at scale 0.033.
+
+**A slower merge made the bad time longer, and no better.** Until a region is level, its leader gathers for its claims, which then take 400 to 600 ms. And five nodes on shared cores cannot show what one node's idle time is worth.
+The question is open for nodes with cores of their own. Without the budget, a cut of 140 s took 43 s to merge and shed 922 calls.
+
+## Runs that say nothing
+
+`slice-slow-node` and `slice-refill` ran once each at scale 0.02, while the nodes got only 1.4 to 1.7 cores where they usually take 2.2, and the generator was up to 160 ms late.
+They shed 5,277 and 2,436 calls, and had no violation. The first shed none while north was slow. The refill took 35 s for 100,000 lists.
 
 ## Tokens during an absence
 
