@@ -64,10 +64,11 @@ fn merge(files: &[PathBuf]) -> Result<Measured> {
 }
 
 fn measure(args: &Args) -> Result<Measured> {
-    let (origin, seed) = (Origin::here(), args.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+    let (mut origin, seed) = (Origin::here(), args.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let (mut plan, scratch) = (plan(args, seed)?, tempfile::tempdir()?);
     let history = record(args, &mut plan, scratch.path())?;
     let cluster = args.nodes.is_empty().then(|| launch::launch(args, &plan.scenario)).transpose()?;
+    origin.cores_per_node = plan.scenario.cluster.cores_per_node.filter(|_| cluster.is_some());
     // By now the nodes have taken any cores that are their own.
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let threads = threads::choose(&plan, args.threads, cores)?;

@@ -12,6 +12,8 @@ pub struct Origin {
     pub machine: String,
     /// The machine's load average at the start. If that is not near zero, the run had to share it.
     pub load_before: Option<f64>,
+    /// The cores that each started node had to itself. Nodes that share theirs take more CPU for the same work.
+    pub cores_per_node: Option<usize>,
 }
 
 impl Origin {
@@ -36,6 +38,7 @@ impl Origin {
                 .map(|git| String::from_utf8_lossy(&git.stdout).trim().into()),
             machine: format!("{cores} cores of {processor}, {memory} of memory"),
             load_before: read("/proc/loadavg").split(' ').next().and_then(|load| load.parse().ok()),
+            cores_per_node: None,
         }
     }
 }

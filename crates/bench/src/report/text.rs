@@ -72,6 +72,9 @@ impl Display for Summary {
                 "servers      {per_op:.1} µs of CPU an operation, {cores:.2} cores, {megabytes:.2} MB/s between regions"
             )?;
         }
+        if let Some(count) = self.origin.cores_per_node {
+            writeln!(f, "placement    each node had {count} of this machine's cores to itself")?;
+        }
         for (failures, which) in [
             (&self.demanded_failures, "that the faults demand"),
             (&self.other_failures, "with no such excuse"),
