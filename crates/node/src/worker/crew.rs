@@ -88,11 +88,7 @@ impl Node {
         beat: Duration,
     ) -> bool {
         let (sender, mut begun) = (&self.inboxes.sender, SmallVec::<[_; 8]>::new());
-        // Off the beat, threads turn at different times, and none is worth waiting for.
         let is_on_beat = self.inboxes.crowd.keeps(beat + BEAT);
-        let send = |may_wait| {
-            if may_wait { sender.send_if_due(&self.transport) } else { sender.send(&self.transport) }
-        };
         sender.begin_turn();
         self.inboxes.dozers.begin_turn();
         self.disk.log.begin_turn();
@@ -107,7 +103,7 @@ impl Node {
         }
         self.disk.log.end_turn();
         sender.end_turn();
-        send(is_on_beat);
+        self.send_frames(is_on_beat);
         self.inboxes.dozers.end_turn();
         let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
         for inbox in begun {
@@ -115,7 +111,7 @@ impl Node {
                 inbox.end_relief(by, beat);
             }
         }
-        send(is_on_beat && rests);
+        self.send_frames(is_on_beat && rests);
         rests
     }
 }

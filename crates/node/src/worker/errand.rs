@@ -32,7 +32,7 @@ impl Inboxes {
         }
         helped.iter_mut().for_each(|worker| self.sender.add(&mut worker.output));
         if let Some(worker) = helped.first() {
-            self.sender.send(&worker.node.transport);
+            worker.node.send_freed();
         }
         for mut worker in helped {
             worker.take_output();

@@ -1,7 +1,8 @@
 //! The one way out for all workers' frames to peers.
 //!
 //! A frame, a packet and a write each cost as much as many messages. So workers add their messages to frames that all share,
-//! and on the beat only the last thread to end its first halves sends them. What a sync has freed is sent at once.
+//! and on the beat only the last thread to end its first halves sends them. What a sync has freed goes with them if it
+//! comes meanwhile, and otherwise at once.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,8 +14,10 @@ use trellis_mesh::{Lane, NodeId};
 use trellis_replica::{Output, is_urgent, split};
 use trellis_transport::{EDIT_STREAMS, Flow, Transport, Writes};
 
+use super::pace::beat_after;
 use super::uptime;
 use crate::frames::CORE;
+use crate::node::Node;
 
 /// Urgent messages share a frame while it fits one datagram, so that none waits for a packet that it is not in.
 const URGENT_FRAME_BYTES: usize = 1100;
@@ -32,8 +35,21 @@ pub struct Sender {
     has_frames: AtomicBool,
 }
 
+impl Node {
+    /// For frames that a sync has freed. On the beat, a sync often ends just as the next turns begin.
+    pub(super) fn send_freed(&self) {
+        self.send_frames(self.inboxes.crowd.keeps(beat_after(uptime())));
+    }
+
+    /// Off the beat, threads turn at different times, and none is worth waiting for.
+    pub(super) fn send_frames(&self, is_on_beat: bool) {
+        let sender = &self.inboxes.sender;
+        if is_on_beat { sender.send_if_due(&self.transport) } else { sender.send(&self.transport) }
+    }
+}
+
 impl Sender {
-    /// Takes a host's frames. A call of [`send`](Self::send) or [`send_if_due`](Self::send_if_due) must follow.
+    /// Takes a host's frames. A call of [`Node::send_frames`] must follow.
     pub(super) fn add(&self, output: &mut Output) {
         if output.frames.is_empty() {
             return;
@@ -59,14 +75,14 @@ impl Sender {
         self.has_frames.load(Relaxed)
     }
 
-    pub(super) fn send(&self, transport: &Transport) {
+    fn send(&self, transport: &Transport) {
         if self.has_frames() {
             self.hand_over(self.gathered.lock(), transport);
         }
     }
 
     /// Leaves them to a thread that is about to add its own, unless they have waited long.
-    pub(super) fn send_if_due(&self, transport: &Transport) {
+    fn send_if_due(&self, transport: &Transport) {
         if let Some(gathered) = self.has_frames().then(|| self.gathered.lock())
             && gathered.is_due(uptime())
         {

@@ -133,12 +133,11 @@ impl Worker {
         }
     }
 
-    /// What has waited for a sync waits for no other thread.
     fn hand_on_freed(&mut self) {
         let (sender, has_frames) = (&self.node.inboxes.sender, !self.output.frames.is_empty());
         sender.add(&mut self.output);
         if has_frames {
-            sender.send(&self.node.transport);
+            self.node.send_freed();
         }
         self.hand_on();
     }
