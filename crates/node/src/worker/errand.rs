@@ -30,13 +30,15 @@ impl Inboxes {
             }
             inbox.post_synced(batch);
         }
-        helped.iter_mut().for_each(|worker| self.sender.add(&mut worker.output));
-        if let Some(worker) = helped.first() {
-            worker.node.send_freed();
-        }
+        let node = helped.first().map(|worker| worker.node.clone());
         for mut worker in helped {
+            self.sender.add(&mut worker.output);
             worker.take_output();
             worker.send_replies();
+        }
+        // With no worker locked, or one whose beat comes meanwhile would wait for these writes.
+        if let Some(node) = node {
+            node.send_freed();
         }
         self.dozers.rouse();
     }
