@@ -169,7 +169,7 @@ These twelve, in this order, explain most of the design.
 | [cold-memory](cold-memory.md) | Huge pages without the stall, spare blocks and huge text, which gained nothing; and what pinning threads gains |
 | [pgo](pgo.md) | A profile-guided build, what it gains, and what fat LTO and newer instructions do not |
 | [short-paths-measured](short-paths-measured.md) | What the short paths gained together on a quiet machine, and where the rest of the time is |
-| [cadence](cadence.md) | What a turn costs whatever it carries, and which work runs on which beat |
+| [cadence](cadence.md) | What a turn costs whatever it carries, why slower beats for some work do not pay, and syncs that end on the beat |
 | [three-commits](three-commits.md) | The present design in turn with 0.1.0 and the baseline, and two rows of bad links again |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
 | [excuses-taken-back](excuses-taken-back.md) | Excuses that the checks have lost |
