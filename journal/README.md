@@ -61,6 +61,7 @@ These twelve, in this order, explain most of the design.
 | [finishing-a-sale](finishing-a-sale.md) | `keep`, a checkout with `expect`, and exact takes: what is compared, and what an old node does with them |
 | [two-copies](two-copies.md) | Answering an edit once a second region has it, by a read with its token |
 | [withdrawing-credentials](withdrawing-credentials.md) | Ending one credential, or a signing key, by a file that each node reads again |
+| [review-of-sales-and-copies](review-of-sales-and-copies.md) | What a second reader tried against `keep`, `expect`, two copies, withdrawals and `trellis load` |
 | [await-after](await-after.md) | Going past an earlier edit that may be lost or late, without forgetting it |
 | [outbox-has-one-truth](outbox-has-one-truth.md) | An outbox decides in its store, and binds an edit to the last view |
 | [own-edits-as-spans](own-edits-as-spans.md) | A session's own edits, as spans of dots |
