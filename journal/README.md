@@ -69,7 +69,8 @@ These twelve, in this order, explain most of the design.
 | [old-ids-beside-the-row](old-ids-beside-the-row.md) | Keeping a month-old list as small as a new one |
 | [review-of-old-ids](review-of-old-ids.md) | What rot in those ids did to waiting reads, and to a sound row |
 | [spare-rows](spare-rows.md) | Keeping the items of a list whose old ids are lost everywhere |
-| [what-the-store-writes](what-the-store-writes.md) | Where the store's 3.6 KB for an edit come from |
+| [behind-a-slow-disk](behind-a-slow-disk.md) | Scans of parked calls, catch-ups that stood still, and what a cold load reads |
+| [what-the-store-writes](what-the-store-writes.md) | Where the store's 3.6 KB for an edit come from, fewer rewrites, and filters for cold loads |
 | [seeds-of-lost-outcomes](seeds-of-lost-outcomes.md) | Six failing seeds, traced |
 | [seen-by-the-answers](seen-by-the-answers.md) | Judging "seen" by the answers |
 | [two-seeds-of-counting](two-seeds-of-counting.md) | Two seeds of 0a842926 that looked like miscounts |

@@ -72,7 +72,7 @@ Both times, all replicas had caught up about 25 s after the load ended.
 After the cut of ten minutes, north-2 copied up to 31,000 lists a second. But it stood still for 50 s and then for 40, with cores idle. The other two did the same, and central-1 for 90 s.
 Each pause began when the log had reached 1.0 to 1.3 GB, and ended when the log fell to a third. A refill without load paused for 30 s, at 2.5 GB.
 The host pulls nothing while the log is crowded, and the log stays crowded until every shard's checkpoint is written. The disks were 80% full, and the stores wrote 110 to 330 MB a second meanwhile.
-Our first guess was the cache, which was at its budget. Nothing has been changed yet.
+Our first guess was the cache, which was at its budget. [What was changed](behind-a-slow-disk.md#catch-ups-that-stood-still) has not run at this size.
 
 ## The failures
 
