@@ -85,7 +85,10 @@ The switches are on `kept/cadence-writes`.
 | The same with a beat of 1 ms | 36.3, 35.8, 35.9 | | |
 
 **No gain in CPU stands out from the noise.** A and B are kept since turns begin sooner, which was traced only for all four changes together. No client's wait changed measurably, a claim's included.
-With A, a freed frame can wait for the first half of a turn, but only on the beat. `bad-network.toml` was not run again.
+With A, a freed frame can wait for the first half of a turn, but only on the beat.
+
+`bad-network.toml --scale 0.003 --duration 110` ran once without A and B and once with them, side by side on six busy cores. Claim p99 was 178 and 180 ms at 1% loss, 195 and 185 at 5%, and 240 and 245 with jitter.
+Under the cap, 272 and 295 claims failed. Neither run had a violation. An earlier run of the new code alone, with debug assertions, had a stall of 3.9 s at 0.01% loss, which was not traced.
 
 C is not kept: by `perf` at scale 0.05, compressing fell only from 1.2% of the nodes' CPU to 0.9%. Nor are the smaller slices: the timers' p99 went from 1,150 µs to 1,025, and their p99.9 from 2,225 to 1,675.
 
