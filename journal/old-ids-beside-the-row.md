@@ -44,7 +44,20 @@ A checkpoint spills once a list has 128 ids that are two minutes old. Only forma
 
 Tiny limits spill at two ids. In 300 seeds, lists wrote 1,787 blocks and read their ids 1,988 times. `sim/tests/rules/old_ids.rs` has the stories.
 
-**CPU and waits were not measured**; `scenarios/aged.toml` has not been run on this.
+## The aged slice
+
+It has run only at scale 0.001, with an eighth of its past edits (`--set lists.past_edits=1e10 --warm-up 130 --duration 30`), once each, on a busy machine.
+
+| | Fresh lists | Aged | Aged, storing again what is read with old ids |
+|---|---|---|---|
+| Cache for a list at the end, KB | 2.2 | 5.8 | 5.1 |
+| Cold loads for 100 calls | 4.0 | 7.2 | 8.9 |
+| Server CPU for a call, µs | 866 | 1,016 | 818 |
+
+**Twice the cache is missed, and the CPU says nothing**, since fixed costs are nearly all of it at this size.
+In the first minute there are about 200 cold loads for 100 calls. That comes from the loading, which is faster than collection: lists are stored with their removed rows, and take up to 150 KB each until those are collected.
+Such lists were then stored while their ids were under two minutes old, and stayed whole unless they were edited. So would every list from before format 6.
+A list that could spill is now written again when it is read. In the last column 899 did so at the run's last checkpoint, which is too late to show the whole gain.
 
 ## What is left
 
