@@ -161,7 +161,7 @@ These twelve, in this order, explain most of the design.
 | [cpu](cpu.md) | Fewer wake-ups and fewer looks at cold memory, and what saved nothing |
 | [cpu-of-the-core](cpu-of-the-core.md) | Fast paths in the new lattice, rarer checkpoints and spare workers; both aims missed |
 | [fast-path](fast-path.md) | Reads and edits in healthy shards, cold lists without a job, and why the hosts alone cannot halve the CPU |
-| [cpu-of-claims](cpu-of-claims.md) | Steady Raft without the library's `Ready`, and why 22 cold messages keep a claim dear |
+| [cpu-of-claims](cpu-of-claims.md) | Steady Raft without the library's `Ready`, why 22 cold messages keep a claim dear, and a try at fewer |
 | [plain-edits](plain-edits.md) | Short ways to merge and collect the common edit; collection at a third, and why a merge still waits for memory |
 | [short-edits](short-edits.md) | An edit's answer is written while its token is warm, and held as bytes; reads go first; why prefetching a few calls ahead failed |
 | [short-reads](short-reads.md) | Reads that give back kept bytes and the same token, and tokens that reuse their memory |

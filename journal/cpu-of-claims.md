@@ -52,13 +52,47 @@ an empty tree of early appends is not entered.
 **The wrong guess was that the library is the cost.** All of it was about a tenth of a claim. Nearly half of the allocations went, and the allocator's time hardly fell (1.09 µs to 1.08, or 0.94 by the step). Probably those that remain are the cold ones.
 The rest is the first touch of some memory in each of 22 turns, and taking one reader away hands its miss to the next.
 
+## A second try
+
+A claim took 340 µs by then. Three sets of changes were built. **Only the smallest is kept, and the aim is still missed by far.**
+
+| Set | What it does | Where |
+|---|---|---|
+| Less to touch | A list remembers that it is not among the untidy ones, which spares a step a search of a tree. An operation is decoded to see whether it is a checkout only if the list is large. Frames of the order lane begin with 1 KiB, not 4. The last outcome is prefetched | kept |
+| Quiet messages | A poll, or a report that decides nothing, needs no flush and no look at the list. An acknowledgement of what is committed is dropped. A confirmed step waits for the flush, which prefetches its list | `kept/claims-quiet-messages` |
+| Owed answers | In a busy shard whose seats are all well, a follower answers its leader once for several tentative entries of other coordinators: up to 4 of the 22 messages. To Raft that is only a delay, so no format or rule changes | `kept/claims-owed-answers`, with the others and switches |
+
+`scripts/profile work --scale 0.03`, quick builds, on six cores of a busy machine. The second row divides the ordered work by that of reads and edits, to take out the machine's speed.
+
+| | Before | Before | All three, without the frames and the prefetch | The same |
+|---|---|---|---|---|
+| µs for an ordered operation | 443 | 443 | 364 | 348 |
+| Against reads and edits | 0.65 | 0.66 | 0.58 | 0.54 |
+
+So together they gain 12 to 18% of a claim, or about 1 µs of a call. **No set was timed by itself:** the one run with the switches off was overloaded.
+By the profile's functions, the kept set can gain about 0.2 µs of a call at most.
+
+**Waits.** In the simulator, streams of claims with and without the last two sets had the same median, p99 and worst wait to within 2 ms: with no fault, a paused coordinator,
+a paused leader, a stalled disk, 5% loss, and lost confirmations. With every `Acked` lost, the median rose from 152 to 157 ms.
+On real processes both runs above had a p99 near 186 ms for their first minute, against 174 before. That was not traced. It may have been the slow placing of a new cluster's leaders,
+since a later run, with leaders placed at once and all three sets, had 163.
+
+**A wrong first version** put answers off in quiet shards too. That saves nothing, since the answer leaves alone at the next chores, and seven stories that wait for that answer went otherwise.
+
+**Why two sets are not kept.** They change the simulator's traces, and some of the seeds 1,500 to 2,999 then failed. The first 1,500 had passed with the first version. Run these on `kept/claims-owed-answers`:
+
+- `trellis-sim --seed 2588`: an acknowledged edit is missing. Holes took it from all five logs and no store had it, and `excuse_edit` ran for it. So the excuse seems to fall short, and not the store.
+- `trellis-sim --seed 2004`: while a seat moves, "a sound disk would refuse a word". It was not looked into, and an owed answer may be its cause.
+- `OFF=1 trellis-sim --seed 2626`, which has no owed answers: after leaps of the clocks and an accepted loss, a claim with a fresh id gets `id_expired` until the check gives up.
+
+Neither set touches ids, salvage or the checker, so the first and the last are probably older faults that a new order of events has met. None has been traced to its cause. All three seeds pass without the two sets.
+
 ## Not built
 
 - **Decoding only an entry's front.** Decoding is 4% of a claim, and mostly the first touch of bytes that the step then needs.
 - **A pool of `Busy`.** Two are made for a claim, of 65 allocations.
 - **A flush that is skipped.** A flush with nothing to do is about 3% of a claim in all.
 - **Fewer messages,** which is the way to a large gain, and changes the protocol:
-  - A follower need not answer the leader for a tentative entry that another seat coordinates, since the confirmation tells the leader of the commit (4 of 22). The leader must still learn of it soon if the coordinator dies.
   - A confirmation to a witness could ride on the shard's next message (3 of 22). Sessions that move between regions would wait for it.
-  - The commit's record could be left out when the confirmation's follows it (5 of 15 records).
+  - The commit's record could be left out when the confirmation's follows it (5 of 15 records). That is about one of the 188 bytes that a call logs.
 - **A cheaper step.** A third of it is `agree`, which reads the delta twice and walks the list's rows to [compare](../crates/lattice/src/items/differing.rs) them. A sum of the unagreed rows' dots, kept with the list, would spare the walk.
