@@ -144,6 +144,7 @@ These twelve, in this order, explain most of the design.
 | [yardstick](yardstick.md) | A slice of the peak for one machine, what its generator costs, and failures counted by their cause |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
 | [audits](audits.md) | The past runs of the audit, and what it found |
+| [checking-the-fast-paths](checking-the-fast-paths.md) | Held answers and filters under kills that lose unsynced writes, and one wrong quantity |
 | [the-manual](the-manual.md) | Rewriting the manual for a newcomer, without losing a fact |
 | [long-checks](long-checks.md) | The last runs of the checks that are too long for CI |
 | [figures-of-earlier-formats](figures-of-earlier-formats.md) | Faults, bad links, interfaces and other stores, as measured on formats 4 and 5 |

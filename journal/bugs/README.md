@@ -7,6 +7,7 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 
 Each says what is left, and whether a fix for that has been tried.
 
+- [A set that a checkout has kept lowers a set of the next round](kept-set-lowers-a-late-set.md)
 - [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](busy-lists-fill-memory.md)

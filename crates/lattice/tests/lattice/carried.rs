@@ -326,3 +326,24 @@ fn a_decrease_waits_through_an_erase_without_its_text_and_is_collected_in_the_en
         }
     }
 }
+
+/// Milk should be 5 both times. See journal/bugs/kept-set-lowers-a-late-set.md.
+#[test]
+fn known_issue_a_set_that_a_checkout_has_kept_lowers_a_set_of_the_next_round() {
+    let set = |serial, quantity| sealed(serial, &[Edit::Set { item: "milk", quantity }]);
+    let milk_after_checkout = |has_tea_reached_west: bool| {
+        let ([mut west, mut east, mut north], mut ann) =
+            ([1, 2, 3].map(Replica::list_of_format_6), Token::default());
+        let tea = send(&mut east, &sealed(1, &[Edit::Add { item: "tea", quantity: 1 }]), &mut ann).unwrap();
+        if has_tea_reached_west {
+            west.apply(&tea);
+        }
+        send(&mut west, &set(2, 3), &mut ann);
+        send(&mut west, &change(3, -9), &mut ann);
+        let bobs = send(&mut north, &set(4, 5), &mut Token::default()).unwrap();
+        assert_eq!(check_out(&mut west), 0);
+        west.apply(&bobs);
+        west.shown().quantity("milk")
+    };
+    assert_eq!([true, false].map(milk_after_checkout), [5, 2]);
+}
