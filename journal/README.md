@@ -166,6 +166,7 @@ These twelve, in this order, explain most of the design.
 | [turns-in-two-halves](turns-in-two-halves.md) | What a turn does before the sync and during it; reads at the door, and why they were removed |
 | [one-sender](one-sender.md) | What a node sends and syncs in a beat, and frames that all workers share |
 | [cache-misses](cache-misses.md) | Huge pages, fewer allocations and larger leaves, why none was kept, and a way of measuring that misled |
+| [cold-memory](cold-memory.md) | Huge pages without the stall; spare blocks, huge text and pinned threads, which were not kept |
 | [pgo](pgo.md) | A profile-guided build, what it gains, and what fat LTO and newer instructions do not |
 | [short-paths-measured](short-paths-measured.md) | What the short paths gained together on a quiet machine, and where the rest of the time is |
 | [cadence](cadence.md) | What a turn costs whatever it carries, and which work runs on which beat |

@@ -41,7 +41,7 @@ in the median second it was 174 to 175 ms, against 171 to 180.
 
 **With huge pages the CPU fell by about 5%, which is within the old build's range, and a usual second's claim p99 rose by about 10 ms.** The likely cause is the
 [slow first touch](checking-a-benchmark.md) of each page, but the generator was later too, and we did not separate the two. A node whose heap has stopped growing might keep the gain
-without the wait. That was not measured.
+without the wait. That was not measured. [Later, pages were made huge in the background](cold-memory.md).
 
 The commits are "Give nodes with a budget of 2 GiB or more huge pages" and the three after it. "Take huge pages away again, …" and "Decode requests and size leaves as before, …" remove them.
 

@@ -47,3 +47,11 @@ and routing, checking and answering 18%. For unary calls, `h2`'s connection took
 - Code that training never reaches may be slower. Filling and reading lists of 25,000 items was not, against a build without LTO on a busy machine. Backups and repairs were not timed.
 - On three busy cores the counting nodes were overloaded for a part of the first run. The script still finished, in 31 minutes.
 - Tests still run on the plain release build. The PGO build passed one run of `faults.toml`, of 90 s.
+
+## Packing the hot code
+
+The first training run is now the slice, which has the peak's cold loads. From 16 cores the runs go side by side, in about 100 s in place of 195.
+`--train` and `--use` split the script in two, so that a machine that is dear needs only the last build. On five busy cores, the counting build took 24 minutes of CPU and the last one 19.
+
+LLVM also moves the blocks that never ran out of each function (`-enable-split-machine-functions`). Of 30 MB of code, 2.7 MB are then hot and lie together, and 9.9 MB were split off.
+**That was not timed by itself.** BOLT, `panic = "abort"` and a lower `opt-level` for cold crates were not tried.
