@@ -18,7 +18,7 @@ With an allocator that counted, 668 MiB were about these:
 - Long edits are taken only as fast as the resident memory allows (`admission/headroom.rs`). Below half of the budget that is hardly a limit. From there the rate falls,
   and from three quarters each sender has only its own 2,048th of the budget a second. It never stops, since what fills a node may not leave. Peers' edits cannot be refused, but their origins hold the same lists.
 - Checkpoints wait while others that are not yet stored take half of a worker's queue. A catch-up has as much in flight at most.
-- mimalloc is built without those pages (`.cargo/config.toml`). `CFLAGS` in the environment replaces that setting.
+- mimalloc is built without those pages (`.cargo/config.toml`). At first `CFLAGS` in the environment replaced that setting; now the setting wins.
 
 | One run each | Most memory, MiB | Edits taken in 30 s |
 |---|---|---|

@@ -28,7 +28,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: trellis_heap::Allocator = trellis_heap::Allocator;
 
 /// A replicated store in which edits merge freely and claims take one agreed order.
 #[derive(Parser)]

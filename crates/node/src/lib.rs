@@ -24,6 +24,7 @@ mod frames;
 mod gate;
 mod grpc;
 mod guard;
+mod heap;
 mod http;
 mod import;
 mod in_place;

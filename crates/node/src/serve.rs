@@ -18,13 +18,12 @@ use crate::listener::{Closer, Listener};
 use crate::lobby::{self, Ports};
 use crate::logging::LogFormat;
 use crate::membership::{self, Reception};
-use crate::memory::Memory;
 use crate::node::{Admitted, Node};
 use crate::secret::{self, Secret};
 use crate::signals::Signals;
 use crate::tls::Tls;
 use crate::worker::uptime;
-use crate::{Config, ServeArgs, door_threads, grpc, http, logging, machine, observe, stopping};
+use crate::{Config, ServeArgs, door_threads, grpc, heap, http, logging, machine, observe, stopping};
 
 // Makes a start step aside as a copy, though it cannot see the twin; there is nothing to measure. Unset, or every
 // node would give up its seats. The node sets it for its own restart: never set it by hand.
@@ -40,8 +39,9 @@ const HAS_MISSED_A_LOSS: &str = "TRELLIS_HAS_MISSED_A_LOSS";
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
     let config = Config::load(args)?;
-    set_up_allocator([NO_HUGE_PAGES].into_iter().chain(allocator_setting(&config)))?;
+    heap::set_up_allocator(&config)?;
     logging::start(config.log_format)?;
+    heap::start_making_huge_pages(&config)?;
     let ended = run(&config);
     if let (Err(error), LogFormat::Json) = (&ended, config.log_format) {
         tracing::error!("{error:#}");
@@ -156,39 +156,6 @@ fn find_place(
     let place = runtime.block_on(lobby::wait(&reception, (&data, folder), ports, security));
     runtime.shutdown_background();
     Ok(Admitted { folder: data, secret, withdrawals, tls, reception, place: place? })
-}
-
-/// The feature `no_thp` only keeps the allocator from asking for huge pages, which a kernel set to `always` gives unasked.
-/// The `trellis` crate's manifest says why they are off. Set the variable to 1 to leave it to the kernel.
-const NO_HUGE_PAGES: (&str, &str) = ("MIMALLOC_ALLOW_THP", "0");
-
-/// A variable of the environment, where the allocator's defaults do not suit the budget.
-fn allocator_setting(config: &Config) -> Option<(&'static str, &'static str)> {
-    const LARGE_MIB: usize = 2048;
-    if Memory::new(config.memory_mib, config.threads).is_tight {
-        // It keeps freed memory for a second, which in a flood is some 20 MiB for each worker.
-        // With 8 workers and a budget of 256 MiB, this and a smaller slack of the cache took a flood's peak from 347 to
-        // 233 MiB. Off once a worker has 256 MiB or more, since its CPU was not measured. Set the variable yourself if a
-        // larger node overruns its budget. See journal/small-budgets.md.
-        Some(("MIMALLOC_PURGE_DELAY", "10"))
-    } else {
-        // It walks a thread's pages after every 10,000 slow allocations, which took up to 2% of a large node's CPU.
-        // Off for smaller budgets, where the walk is short and returns memory sooner. See journal/fast-path.md.
-        (config.memory_mib >= LARGE_MIB).then_some(("MIMALLOC_GENERIC_COLLECT", "500000"))
-    }
-}
-
-/// It reads its settings before `main`, so the process begins anew.
-fn set_up_allocator(settings: impl Iterator<Item = (&'static str, &'static str)>) -> Result<()> {
-    let unset = Vec::from_iter(settings.filter(|(name, _)| std::env::var_os(name).is_none()));
-    if unset.is_empty() {
-        return Ok(());
-    }
-    let mut args = std::env::args_os();
-    let mut command = Command::new(std::env::current_exe()?);
-    let error = command.arg0(args.next().unwrap_or_default()).args(args).envs(unset.iter().copied()).exec();
-    let unset = Vec::from_iter(unset.iter().map(|(name, value)| format!("{name}={value}"))).join(" and ");
-    Err(error).context(format!("the node cannot start itself again; set {unset}"))
 }
 
 pub fn start_again_after_a_loss() -> ! {
