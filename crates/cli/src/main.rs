@@ -27,7 +27,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: trellis_heap::Allocator = trellis_heap::Allocator;
 
 /// A replicated store in which edits merge freely and claims take one agreed order.
 #[derive(Parser)]
@@ -119,6 +119,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    trellis_heap::trial::start();
     run(Cli::parse().command).unwrap_or_else(|error| {
         remark!("error: {error:#}");
         ExitCode::FAILURE
