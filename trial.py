@@ -45,7 +45,9 @@ for _ in range(rounds):
         told, how = ALL[name].rsplit(" ", 1); tell(told); place(how)
         time.sleep(step * 0.3); a, t0 = cpu(), time.time(); time.sleep(max(0.1, end - time.time())); b = cpu(); calls = (time.time() - t0) * scale * 1.22e6
         rows[name].append((sum((b - a).values()) / calls / 1e3, (b - a)["work"] / calls / 1e3))
-for name, row in rows.items(): print(f"{name:10} median {statistics.median(r[0] for r in row):.1f} ({statistics.median(r[1] for r in row):.1f}) |", *(f"{a:.1f} ({w:.1f})" for a, w in row))
+for name, row in rows.items():
+    ratios = [r[0] / first[0] for r, first in zip(row, rows[names[0]])]
+    print(f"{name:10} mean {statistics.mean(r[0] for r in row):.1f} ({statistics.mean(r[1] for r in row):.1f}), to the first: median {statistics.median(ratios):.3f} mean {statistics.mean(ratios):.3f} +- {statistics.stdev(ratios) / len(ratios) ** 0.5:.3f}", flush=True)
 bench.wait()
 r = json.loads((work / "r.json").read_text()); print({k: r.get(k) for k in ["violations", "errors", "most_memory_mib"]})
 log = next((work / "c").rglob("west*.log")); print(*[l for l in log.read_text().splitlines() if "TRIAL" in l][:10], sep="\n")
