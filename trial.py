@@ -7,7 +7,7 @@ from pathlib import Path
 binary, scale, rounds, step = sys.argv[1], float(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4])
 # The allocator's mode, spare blocks, eighths of a huge page that must be resident, huge text, touch first, placement.
 ALL = {"base": "0 32 0 0 0 -", "plain": "1 32 0 0 0 -", "spare8": "2 8 0 0 0 -", "spare32": "2 32 0 0 0 -", "spare255": "2 255 0 0 0 -",
-    "heap8": "0 32 8 0 1 -", "heap6": "0 32 6 0 1 -", "heap6cold": "0 32 6 0 0 -", "heap1": "0 32 1 0 1 -", "text": "0 32 0 1 0 -", "all": "2 32 6 1 1 -",
+    "heap8": "0 32 8 0 1 -", "heap6": "0 32 6 0 1 -", "heap6cold": "0 32 6 0 0 -", "heap1": "0 32 1 0 1 -", "text": "0 32 0 1 0 -", "all": "2 255 6 0 1 -",
     "nodes": "0 32 0 0 0 nodes", "workers": "0 32 0 0 0 workers", "threads": "0 32 0 0 0 threads"}
 names = sys.argv[5].split(",")
 work = Path(tempfile.mkdtemp(dir=".")).resolve(); trial = work / "trial.txt"
@@ -43,7 +43,7 @@ for _ in range(rounds):
     for name in random.sample(names, len(names)):
         end = time.time() + step
         told, how = ALL[name].rsplit(" ", 1); tell(told); place(how)
-        time.sleep(step * 0.3); a, t0 = cpu(), time.time(); time.sleep(max(0.1, end - time.time())); b = cpu(); calls = (time.time() - t0) * scale * 1.22e6
+        time.sleep(step * 0.4); a, t0 = cpu(), time.time(); time.sleep(max(0.1, end - time.time())); b = cpu(); calls = (time.time() - t0) * scale * 1.22e6
         rows[name].append((sum((b - a).values()) / calls / 1e3, (b - a)["work"] / calls / 1e3))
 for name, row in rows.items():
     ratios = [r[0] / first[0] for r, first in zip(row, rows[names[0]])]
