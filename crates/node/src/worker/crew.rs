@@ -76,8 +76,9 @@ impl<'a> Member<'a> {
 }
 
 impl Node {
-    /// Takes the turns of `own` and of those `others` that are relieved `by` this thread: all first halves, and then all
-    /// second ones. It locks one worker at a time, so that a long turn holds up no other beyond its relief.
+    /// Takes the turns of `own` and of those `others` that are relieved `by` this thread: each part for all of them, and then
+    /// the next, so that they share its code while that is warm. It locks one worker at a time, so that a long turn holds up
+    /// no other beyond its relief.
     ///
     /// Says whether `own` may rest until the next beat.
     pub(super) fn take_turns<'a>(
@@ -105,10 +106,14 @@ impl Node {
                 begun.push(inbox);
             }
         }
+        self.inboxes.dozers.end_turn();
+        own.into_iter().for_each(|own| own.worker.wait().lock().continue_turn(own));
+        begun.retain(|inbox| {
+            lock_or_end_relief(inbox, by, beat).map(|mut it| it.continue_turn(inbox)).is_some()
+        });
         self.disk.log.end_turn();
         sender.end_turn();
         send(is_on_beat);
-        self.inboxes.dozers.end_turn();
         let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
         for inbox in begun {
             if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + BEAT)) {

@@ -1,7 +1,7 @@
 //! On the beat, a thread that serves clients reads its sockets just before each turn, and dozes in between.
 //!
-//! Nothing that it read sooner would be looked at sooner. Answers rouse it: once when the workers have ended
-//! their turns, and once after the sync, unless it is about to wake anyway. So each client gets two writes a beat, however many workers there are.
+//! Nothing that it read sooner would be looked at sooner. Answers rouse it: once when the workers have taken
+//! their requests, and once after the sync, unless it is about to wake anyway. So each client gets two writes a beat, however many workers there are.
 //!
 //! In an overload it sleeps through several beats, answers or not. The workers have a queue anyway, and a refusal
 //! costs next to nothing only if it shares its read and its write with hundreds of others. But it stays awake for
@@ -34,7 +34,7 @@ struct Dozer {
 pub struct Dozers {
     threads: Mutex<Vec<Arc<Dozer>>>,
     has_answers: AtomicBool,
-    /// How many workers are in the middle of a turn.
+    /// How many workers are taking the requests of a turn.
     turning: AtomicUsize,
 }
 

@@ -3,7 +3,7 @@
 //! If a turn took all the live edits that have come, peers that send more than the worker can merge would make it last
 //! seconds, and the node's own clients would be shed for having waited. So live frames queue here, and each turn takes
 //! a slice. Frames of the order lane are all taken at once. While the worker keeps up, live frames also give way to
-//! the end of a sync and to the next beat.
+//! the end of a sync and to the next beat. And on the beat they gather for a few turns, since each run finds its code cold.
 //!
 //! The answers to a window of fetches arrive in a clump, and merging all of it would make one turn last tens of
 //! milliseconds. Every claim in every region waits for this node as a witness, so bulk frames queue in the same way.
@@ -17,6 +17,7 @@ use trellis_mesh::NodeId;
 use trellis_replica::PREFETCHED;
 
 use super::inbox::Inbox;
+use super::pace::{BEAT, multiple_after};
 use super::{Host, Worker, uptime};
 use crate::admission::Shedding;
 use crate::memory::QueueLimits;
@@ -30,6 +31,10 @@ const PEERS_TO_CLIENTS: u32 = 4;
 const LIVE_BYTES_AT_A_TIME: usize = 16 << 10;
 /// The same while they give way.
 const LIVE_BYTES_AT_EASE: usize = 4 << 10;
+/// On the beat, live frames are due this often, at the same moments in all workers.
+const LIVE_EVERY: Duration = Duration::from_millis(8);
+/// They give way this long before the beat, which leaves time for the rest of the turn.
+const GIVE_WAY_BEFORE: Duration = Duration::from_micros(200);
 /// Peers send their edits in clumps, one in this time.
 const LATE_AFTER: Duration = Duration::from_millis(10);
 const LEAST_SLICE: Duration = Duration::from_micros(600);
@@ -73,19 +78,19 @@ pub struct FrameQueue {
     frames: VecDeque<(NodeId, Bytes)>,
     bytes: usize,
     max_bytes: usize,
-    /// The uptime at which it was last empty.
-    filled_at: Duration,
+    /// The uptime from which its frames are due, until it is empty again.
+    due_at: Duration,
 }
 
 impl FrameQueue {
     pub fn new(max_bytes: usize) -> Self {
-        Self { frames: VecDeque::new(), bytes: 0, max_bytes, filled_at: Duration::ZERO }
+        Self { frames: VecDeque::new(), bytes: 0, max_bytes, due_at: Duration::ZERO }
     }
 
     /// A frame is dropped if too many are waiting, as the network might have dropped it.
-    pub fn push(&mut self, from: NodeId, frame: Bytes) {
+    pub fn push(&mut self, from: NodeId, frame: Bytes, now: Duration) {
         if self.is_empty() {
-            self.filled_at = uptime();
+            self.due_at = multiple_after(now.saturating_sub(BEAT), LIVE_EVERY).max(now);
         }
         if self.bytes <= self.max_bytes {
             self.bytes += frame.len();
@@ -98,7 +103,7 @@ impl FrameQueue {
     }
 
     pub fn is_late(&self, now: Duration) -> bool {
-        !self.is_empty() && now > self.filled_at + LATE_AFTER
+        !self.is_empty() && now > self.due_at + LATE_AFTER
     }
 
     /// Hands whole frames to `take`, a few at a time, until none is left or the live edits' slice of a turn is over.
@@ -155,12 +160,16 @@ impl Worker {
             return self.live.take_slice(self.spent.other_work, uptime, take);
         }
         let began = self.now;
+        if began < self.live.due_at && self.node.inboxes.crowd.keeps(next_beat) {
+            return Duration::ZERO;
+        }
         while !self.live.is_empty() {
             let take = |frames: &[_]| receive(&mut self.host, &self.node, self.limits, frames);
             self.live.take_some(LIVE_BYTES_AT_EASE, take);
+            self.load_cached();
             self.release_synced(inbox);
             self.now = uptime();
-            if self.now >= next_beat {
+            if self.now + GIVE_WAY_BEFORE >= next_beat {
                 break;
             }
         }
@@ -204,7 +213,7 @@ mod tests {
     #[test]
     fn under_a_flood_of_live_edits_turns_stay_short_and_clients_get_a_fifth_of_each() {
         let (mut live, now) = (FrameQueue::new(64 << 20), std::cell::Cell::new(Duration::ZERO));
-        (0..5000u16).for_each(|number| live.push(NodeId(number), vec![0; 8 << 10].into()));
+        (0..5000u16).for_each(|number| live.push(NodeId(number), vec![0; 8 << 10].into(), now.get()));
         let mut taken = Vec::new();
         while !live.is_empty() {
             let spent = live.take_slice(
@@ -221,9 +230,23 @@ mod tests {
     }
 
     #[test]
+    fn live_frames_fall_due_together_and_are_late_only_well_after_that() {
+        let queue = |arrivals: &[Duration]| {
+            let mut live = FrameQueue::new(1000);
+            arrivals.iter().for_each(|now| live.push(NodeId(1), vec![0].into(), *now));
+            live
+        };
+        let (due, within_its_turn) = (LIVE_EVERY * 5, LIVE_EVERY * 5 + BEAT / 2);
+        assert_eq!([1, 2, 3].map(|beats| queue(&[due - BEAT * beats]).due_at), [due; 3]);
+        assert_eq!(queue(&[within_its_turn]).due_at, within_its_turn);
+        let live = queue(&[due - BEAT * 3, due + BEAT]);
+        assert_eq!([due + LATE_AFTER, due + LATE_AFTER + BEAT].map(|now| live.is_late(now)), [false, true]);
+    }
+
+    #[test]
     fn in_turns_that_are_long_for_other_reasons_live_edits_get_as_much_time_again() {
         let (mut live, now) = (FrameQueue::new(64 << 20), std::cell::Cell::new(Duration::ZERO));
-        (0..500).for_each(|_| live.push(NodeId(1), vec![0; LIVE_BYTES_AT_A_TIME].into()));
+        (0..500).for_each(|_| live.push(NodeId(1), vec![0; LIVE_BYTES_AT_A_TIME].into(), now.get()));
         let (other_work, take) =
             (Duration::from_millis(200), |_: &[_]| now.set(now.get() + Duration::from_millis(1)));
         assert_eq!(live.take_slice(other_work, || now.get(), take), other_work);
@@ -246,7 +269,7 @@ mod tests {
         let message = |number: u8| [1, 0, 0, 0, 0, 0, number];
         let frame: Bytes = (0..20).flat_map(message).collect();
         let mut bulk = FrameQueue::new(1000);
-        bulk.push(NodeId(1), frame.clone());
+        bulk.push(NodeId(1), frame.clone(), Duration::ZERO);
         let slices: Vec<Bytes> = std::iter::from_fn(|| bulk.pop()).map(|(_, slice)| slice).collect();
         assert_eq!((slices.len(), slices.concat(), bulk.bytes), (3, frame.to_vec(), 0));
     }

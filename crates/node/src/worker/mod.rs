@@ -97,6 +97,8 @@ pub struct Worker {
     /// The host's count, as last read.
     objects_pulled: u64,
     spent: turn::Spent,
+    /// The thread that began its turn may fail to get it back, and the host would then wait for a flush.
+    is_mid_turn: bool,
     /// Events and batches of requests in this turn.
     deliveries: usize,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
@@ -142,6 +144,7 @@ impl Worker {
             bulk_share: BulkShare::default(),
             objects_pulled: 0,
             spent: turn::Spent::default(),
+            is_mid_turn: false,
             deliveries: 0,
             intake: VecDeque::new(),
             shedding: [Overload::ListShare, Overload::HouseholdShare]
@@ -186,10 +189,11 @@ impl Worker {
 
     fn take_event(&mut self, event: Event) {
         match event {
-            Event::Frame { from, lane: Lane::Bulk, frame } => self.bulk.push(from, frame),
-            Event::Frame { from, lane, frame } => {
+            Event::Frame { from, lane: Lane::Bulk, frame } => self.bulk.push(from, frame, self.now),
+            Event::Frame { from, lane: Lane::Live, frame } => self.live.push(from, frame, self.now),
+            Event::Frame { from, frame, .. } => {
                 prefetch(&frame[..frame.len().min(FRAME_START)]);
-                if lane == Lane::Live { self.live.push(from, frame) } else { self.frames.push((from, frame)) }
+                self.frames.push((from, frame));
             }
             Event::Answers { from, responses } => self.take_peer_answers(from, &responses),
             Event::Stopping(peer) => self.strangers.note_stopping(peer, self.now),
@@ -327,7 +331,7 @@ impl Worker {
     /// How long the worker may sleep if nothing arrives.
     fn patience(&self) -> Duration {
         let has_frames = !self.live.is_empty() || !self.bulk.is_empty();
-        if has_frames || !self.intake.is_empty() || !self.output.log.is_empty() {
+        if has_frames || self.is_mid_turn || !self.intake.is_empty() || !self.output.log.is_empty() {
             return Duration::ZERO;
         }
         let own = [(self.owes_answers(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];

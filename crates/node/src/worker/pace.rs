@@ -21,8 +21,12 @@ const WORTHWHILE: usize = 3;
 const TURNS_BETWEEN_TRIES: u32 = 16;
 
 pub fn beat_after(time: Duration) -> Duration {
-    let beat = BEAT.as_micros() as u64;
-    Duration::from_micros((time.as_micros() as u64 / beat + 1) * beat)
+    multiple_after(time, BEAT)
+}
+
+pub fn multiple_after(time: Duration, period: Duration) -> Duration {
+    let period = period.as_micros() as u64;
+    Duration::from_micros((time.as_micros() as u64 / period + 1) * period)
 }
 
 /// Moves a running mean towards the latest sample.

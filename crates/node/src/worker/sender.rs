@@ -1,7 +1,7 @@
 //! The one way out for all workers' frames to peers.
 //!
 //! A frame, a packet and a write each cost as much as many messages. So workers add their messages to frames that all share,
-//! and on the beat only the last thread to end its first halves sends them. What a sync has freed is sent at once.
+//! and on the beat only the last thread to give the log its batches sends them. What a sync has freed is sent at once.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -92,7 +92,7 @@ struct Gathered {
     closed: Vec<(NodeId, Flow, Bytes)>,
     /// The uptime at which the oldest was added.
     since: Option<Duration>,
-    /// How many threads are in the first halves of their turns.
+    /// How many threads have begun their turns, and have yet to give the log their batches.
     turning: usize,
     buffers_since: Duration,
 }

@@ -1,8 +1,9 @@
-//! A turn has two halves, so that nothing which somebody waits for queues behind work that nobody waits for.
+//! A turn has three parts, so that no work queues behind other work that is less pressing.
 //!
-//! The first takes claims' messages and requests, and gives the log its batch. The second runs while that is being synced:
-//! peers' edits, catch-ups and the shards' timers. On the beat, its records stay here until the next turn, and share that
-//! one's sync.
+//! 1. Requests. Reads are answered at its end.
+//! 2. Claims' messages and Raft. The log then gets its batch.
+//! 3. While that is being synced: peers' edits, catch-ups and the shards' timers. On the beat, its records stay here until
+//!    the next turn, and share that one's sync.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ const SHARE_USAGE_EVERY: Duration = Duration::from_millis(100);
 /// What the parts of the latest turn took.
 #[derive(Default)]
 pub struct Spent {
-    first_half: Duration,
+    before_sync: Duration,
     requests: Duration,
     live: Duration,
     /// For all but live frames and requests.
@@ -25,44 +26,41 @@ pub struct Spent {
 
 impl Worker {
     pub(super) fn begin_turn(&mut self, inbox: &Inbox) {
-        let (began, mut events) = (uptime(), std::mem::take(&mut self.events));
-        inbox.begin_work(began);
-        inbox.take_events(&mut events);
-        inbox.take_synced().into_iter().for_each(|batch| self.host.synced(batch));
-        self.now = began;
-        self.host.set_clock(self.node.clock());
+        let began = self.take_news(inbox);
         self.share_usage();
-        self.deliveries += events.len();
-        let has_read = events.iter().any(|event| matches!(event, Event::Finished(_)));
-        events.drain(..).for_each(|event| self.take_event(event));
-        self.events = events;
-        if has_read || began >= self.next_expiry {
-            self.resume_loaded();
-        }
-        self.take_frames();
-        let intake_began = uptime();
-        self.take_requests(inbox, intake_began + lanes::time_for_requests(self.spent.live));
-        self.spent.requests = uptime() - intake_began;
-        self.load_cached();
+        (self.spent.requests, self.is_mid_turn) = (Duration::ZERO, true);
+        self.serve(inbox);
         for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
             shedding.review_if_due(turnstile, self.now);
+        }
+        self.host.release(&mut self.output);
+        self.end_work(inbox);
+        self.spent.before_sync = uptime() - began;
+    }
+
+    pub(super) fn continue_turn(&mut self, inbox: &Inbox) {
+        let began = self.take_news(inbox);
+        self.take_frames();
+        // Requests that a door has read too late would otherwise wait for a second beat.
+        if self.intake.is_empty() {
+            self.serve(inbox)
+        } else {
+            self.load_cached()
         }
         // A request may have been sent since this turn began, and its stamp must not be older than that.
         self.host.set_clock(self.node.clock());
         self.host.flush_without_timers(&mut self.output);
         self.hand_to_log();
         self.end_work(inbox);
-        self.spent.first_half = uptime() - began;
+        self.spent.before_sync += uptime() - began;
     }
 
     /// Says whether the worker may rest until `next_beat`.
     pub(super) fn end_turn(&mut self, inbox: &Inbox, next_beat: Duration) -> bool {
-        let began = uptime();
-        inbox.begin_work(began);
-        self.now = began;
-        self.host.set_clock(self.node.clock());
+        let began = self.begin_work(inbox);
+        self.is_mid_turn = false;
         self.spent.live = self.take_live(inbox, next_beat);
-        self.take_bulk(inbox, began.saturating_sub(self.spent.first_half));
+        self.take_bulk(inbox, began.saturating_sub(self.spent.before_sync));
         self.load_cached();
         self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
@@ -72,14 +70,48 @@ impl Worker {
             self.hand_to_log();
         }
         self.end_work(inbox);
-        let took = self.spent.first_half + (uptime() - began);
+        let took = self.spent.before_sync + (uptime() - began);
         self.spent.other_work = took.saturating_sub(self.spent.live + self.spent.requests);
         inbox.note_turn(took);
-        self.node.inboxes.dozers.rouse_unless_turning();
+        // Otherwise these few answers leave with those of the sync, or when the doors next read.
+        if !rests {
+            self.node.inboxes.dozers.rouse_unless_turning();
+        }
         rests
     }
 
-    fn load_cached(&mut self) {
+    fn begin_work(&mut self, inbox: &Inbox) -> Duration {
+        self.now = uptime();
+        inbox.begin_work(self.now);
+        self.host.set_clock(self.node.clock());
+        self.now
+    }
+
+    /// Begins the work with the events that have come, and says when that was.
+    fn take_news(&mut self, inbox: &Inbox) -> Duration {
+        let mut events = std::mem::take(&mut self.events);
+        inbox.take_events(&mut events);
+        let began = self.begin_work(inbox);
+        inbox.take_synced().into_iter().for_each(|batch| self.host.synced(batch));
+        self.deliveries += events.len();
+        let has_read = events.iter().any(|event| matches!(event, Event::Finished(_)));
+        events.drain(..).for_each(|event| self.take_event(event));
+        self.events = events;
+        if has_read || began >= self.next_expiry {
+            self.resume_loaded();
+        }
+        began
+    }
+
+    fn serve(&mut self, inbox: &Inbox) {
+        let began = uptime();
+        let left = lanes::time_for_requests(self.spent.live).saturating_sub(self.spent.requests);
+        self.take_requests(inbox, began + left);
+        self.spent.requests += uptime() - began;
+        self.load_cached();
+    }
+
+    pub(super) fn load_cached(&mut self) {
         if self.host.load_cached(&*self.node.disk.store) {
             self.resume_loaded();
         }
