@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use super::Worker;
 use super::inbox::{Inbox, Reliever};
 use super::pace::BEAT;
+use super::trial::{self, switch};
 use crate::node::Node;
 
 /// What one thread's turns may take on a usual beat.
@@ -29,7 +30,7 @@ impl CrewSize {
 
     /// `work` is what all workers' turns take on a beat. It shrinks only with a margin, so that it does not flap.
     pub fn fit(&self, work: Duration) {
-        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.as_nanos()) as usize).max(1);
+        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.as_nanos() + 1000 * switch(trial::BUDGET) as u128) as usize).max(1);
         self.0.store(self.0.load(Relaxed).clamp(needed(work), needed(work * 5 / 4)), Relaxed);
     }
 }
@@ -90,7 +91,11 @@ impl Node {
         let (sender, mut begun) = (&self.inboxes.sender, SmallVec::<[_; 8]>::new());
         // Off the beat, threads turn at different times, and none is worth waiting for.
         let is_on_beat = self.inboxes.crowd.keeps(beat + BEAT);
+        let holds = is_on_beat && trial::next(trial::SEND, 0, beat.saturating_sub(BEAT / 2)) > beat;
         let send = |may_wait| {
+            if may_wait && holds {
+                return;
+            }
             if may_wait { sender.send_if_due(&self.transport) } else { sender.send(&self.transport) }
         };
         let mut at = super::uptime();
@@ -108,12 +113,24 @@ impl Node {
                 begun.push(inbox);
             }
         }
+        let (first, mut took_late) = (switch(trial::FIRST) == 1, false);
+        if first {
+            self.inboxes.dozers.end_turn();
+            trial::note("reads", super::uptime().saturating_sub(beat));
+            own.into_iter().for_each(|own| took_late |= own.worker.wait().lock().continue_turn(own));
+            begun.retain(|inbox| lock_or_end_relief(inbox, by, beat).map(|mut it| took_late |= it.continue_turn(inbox)).is_some());
+        }
         self.disk.log.end_turn();
         sender.end_turn();
         super::trial::lap("first", &mut at);
         send(is_on_beat);
         super::trial::lap("send", &mut at);
-        self.inboxes.dozers.end_turn();
+        if !first {
+            self.inboxes.dozers.end_turn();
+            trial::note("reads", super::uptime().saturating_sub(beat));
+        } else if took_late && switch(trial::AGAIN) == 2 {
+            self.inboxes.dozers.rouse();
+        }
         let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
         for inbox in begun {
             if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + BEAT)) {

@@ -121,7 +121,7 @@ impl Doze {
         if !node.inboxes.crowd.keeps(beat) {
             return false;
         }
-        let alarm = beat.saturating_sub(LEAST_LEAD + self.usual_reading * 3 / 2);
+        let alarm = beat.saturating_sub(LEAST_LEAD + Duration::from_micros(super::trial::switch(super::trial::DOOR)) + self.usual_reading * 3 / 2);
         let dozer = self.dozer.get_or_insert_with(|| node.inboxes.dozers.enlist_this_thread());
         dozer.alarm_micros.store(alarm.as_micros() as u64, SeqCst);
         std::thread::park_timeout(alarm.saturating_sub(now));

@@ -85,7 +85,7 @@ impl FrameQueue {
     /// A frame is dropped if too many are waiting, as the network might have dropped it.
     pub fn push(&mut self, from: NodeId, frame: Bytes) {
         if self.is_empty() {
-            self.filled_at = uptime();
+            self.filled_at = uptime().max(super::trial::next(super::trial::LIVE, 2000, uptime().saturating_sub(Duration::from_micros(1500))));
         }
         if self.bytes <= self.max_bytes {
             self.bytes += frame.len();
@@ -95,6 +95,10 @@ impl FrameQueue {
 
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.filled_at
     }
 
     pub fn is_late(&self, now: Duration) -> bool {
@@ -158,9 +162,12 @@ impl Worker {
         while !self.live.is_empty() {
             let take = |frames: &[_]| receive(&mut self.host, &self.node, self.limits, frames);
             self.live.take_some(LIVE_BYTES_AT_EASE, take);
+            if super::trial::switch(super::trial::FIRST) == 1 {
+                self.load_cached();
+            }
             self.release_synced(inbox);
             self.now = uptime();
-            if self.now >= next_beat {
+            if self.now + Duration::from_micros(200) * super::trial::switch(super::trial::FIRST) as u32 >= next_beat {
                 break;
             }
         }

@@ -112,6 +112,8 @@ pub struct Worker {
     next_expiry: Duration,
     next_sweep: Duration,
     next_usage: Duration,
+    next_order: Duration,
+    is_mid_turn: bool,
 
     waits: Waits,
     passed_on: u64,
@@ -156,6 +158,8 @@ impl Worker {
             next_expiry: Duration::ZERO,
             next_sweep: Duration::ZERO,
             next_usage: Duration::ZERO,
+            next_order: Duration::ZERO,
+            is_mid_turn: false,
             waits: Waits::default(),
             passed_on: 0,
             node,
@@ -331,7 +335,7 @@ impl Worker {
 
     /// How long the worker may sleep if nothing arrives.
     fn patience(&self) -> Duration {
-        let has_frames = !self.live.is_empty() || !self.bulk.is_empty();
+        let has_frames = !self.live.is_empty() || !self.bulk.is_empty() || !self.frames.is_empty() || self.is_mid_turn;
         if has_frames || !self.intake.is_empty() || !self.output.log.is_empty() {
             return Duration::ZERO;
         }

@@ -65,9 +65,9 @@ impl Crowd {
     /// For a thread that is about to wait for its sockets: nothing that it read before the next beat
     /// would be looked at, so it may as well read it all at once.
     pub fn nap(&self) {
-        let now = uptime() + LEAD;
+        let now = uptime() + if super::trial::switch(super::trial::FIRST) == 1 { LEAD / 2 } else { LEAD };
         if self.keeps(beat_after(now)) {
-            std::thread::sleep(beat_after(now) - now);
+            std::thread::sleep(beat_after(now).max(super::trial::next(super::trial::NAP, 0, now)) - now);
         }
     }
 }

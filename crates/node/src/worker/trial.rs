@@ -5,10 +5,33 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 static SWITCHES: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+/// Requests are answered before claims' messages are taken.
+pub const FIRST: usize = 0;
+/// 1: the second part takes requests that came late. 2: and rouses the doors.
+pub const AGAIN: usize = 1;
+pub const BUDGET: usize = 2;
+/// Milliseconds between runs of claims' messages, of peers' edits, of reading peers' sockets, and of sending.
+pub const ORDER: usize = 3;
+pub const LIVE: usize = 4;
+pub const NAP: usize = 5;
+pub const SEND: usize = 6;
+/// Microseconds by which the doors wake sooner.
+pub const DOOR: usize = 7;
+/// Claims' answers rouse no door.
+pub const QUIET: usize = 8;
+
+/// The first time after `time` that is `offset` past a multiple of the switch's milliseconds.
+pub fn next(at: usize, offset: u64, time: Duration) -> Duration {
+    match switch(at) * 1000 {
+        0 => Duration::ZERO,
+        every => Duration::from_micros((time.as_micros() as u64 + every - offset) / every * every + offset),
+    }
+}
+
 const BUCKETS: usize = 400;
 const WIDTH: u64 = 25;
 const NAMES: [&str; 16] = [
-    "late", "order", "requests", "loads1", "flush1", "hand1", "live", "loads2", "flush2", "first", "turn", "age",
+    "late", "order", "requests", "loads1", "flush1", "hand1", "live", "reads", "flush2", "first", "turn", "age",
     "door_late", "door_done", "sync", "send",
 ];
 static COUNTS: [[AtomicU64; BUCKETS + 1]; 16] = [const { [const { AtomicU64::new(0) }; BUCKETS + 1] }; 16];

@@ -9,7 +9,8 @@ use std::time::Duration;
 use trellis_replica::BatchId;
 
 use super::inbox::{Event, Inbox};
-use super::trial::lap;
+use super::pace::beat_after;
+use super::trial::{self, lap, switch};
 use super::{Worker, lanes, uptime};
 
 const SHARE_USAGE_EVERY: Duration = Duration::from_millis(100);
@@ -26,13 +27,50 @@ pub struct Spent {
 
 impl Worker {
     pub(super) fn begin_turn(&mut self, inbox: &Inbox) {
+        let began = self.take_news(inbox);
+        self.share_usage();
+        (self.spent.requests, self.is_mid_turn) = (Duration::ZERO, true);
+        let first = switch(trial::FIRST) == 1;
+        if !first {
+            self.take_due_frames();
+        }
+        self.serve(inbox);
+        for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
+            shedding.review_if_due(turnstile, self.now);
+        }
+        if first {
+            self.host.release(&mut self.output);
+        } else {
+            self.seal();
+        }
+        let mut at = uptime();
+        self.end_work(inbox);
+        lap("hand1", &mut at);
+        self.spent.first_half = at - began;
+    }
+
+    pub(super) fn continue_turn(&mut self, inbox: &Inbox) -> bool {
+        let began = self.take_news(inbox);
+        self.take_due_frames();
+        let before = self.deliveries;
+        if switch(trial::AGAIN) > 0 && self.intake.is_empty() {
+            self.serve(inbox);
+        } else {
+            self.load_cached();
+        }
+        self.seal();
+        self.end_work(inbox);
+        self.spent.first_half += uptime() - began;
+        self.deliveries > before
+    }
+
+    fn take_news(&mut self, inbox: &Inbox) -> Duration {
         let (began, mut events) = (uptime(), std::mem::take(&mut self.events));
         inbox.begin_work(began);
         inbox.take_events(&mut events);
         inbox.take_synced().into_iter().for_each(|batch| self.host.synced(batch));
         self.now = began;
         self.host.set_clock(self.node.clock());
-        self.share_usage();
         self.deliveries += events.len();
         let has_read = events.iter().any(|event| matches!(event, Event::Finished(_)));
         events.drain(..).for_each(|event| self.take_event(event));
@@ -40,40 +78,53 @@ impl Worker {
         if has_read || began >= self.next_expiry {
             self.resume_loaded();
         }
-        self.take_frames();
+        began
+    }
+
+    fn is_on_beat(&self) -> bool {
+        self.node.inboxes.crowd.keeps(beat_after(self.now)) && !self.is_behind()
+    }
+
+    fn take_due_frames(&mut self) {
+        if self.now >= self.next_order || !self.is_on_beat() {
+            self.next_order = trial::next(trial::ORDER, 0, self.now);
+            let mut at = uptime();
+            self.take_frames();
+            lap("order", &mut at);
+        }
+    }
+
+    fn serve(&mut self, inbox: &Inbox) {
+        let began = uptime();
         let mut at = began;
-        lap("order", &mut at);
-        let intake_began = uptime();
-        self.take_requests(inbox, intake_began + lanes::time_for_requests(self.spent.live));
-        self.spent.requests = uptime() - intake_began;
+        self.take_requests(inbox, began + lanes::time_for_requests(self.spent.live));
         lap("requests", &mut at);
+        self.spent.requests += at - began;
         self.load_cached();
         lap("loads1", &mut at);
-        for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
-            shedding.review_if_due(turnstile, self.now);
-        }
+    }
+
+    fn seal(&mut self) {
+        let mut at = uptime();
         // A request may have been sent since this turn began, and its stamp must not be older than that.
         self.host.set_clock(self.node.clock());
         self.host.flush_without_timers(&mut self.output);
         lap("flush1", &mut at);
         self.hand_to_log();
-        self.end_work(inbox);
-        lap("hand1", &mut at);
-        self.spent.first_half = uptime() - began;
     }
 
     /// Says whether the worker may rest until `next_beat`.
     pub(super) fn end_turn(&mut self, inbox: &Inbox, next_beat: Duration) -> bool {
         let began = uptime();
         inbox.begin_work(began);
-        self.now = began;
+        (self.now, self.is_mid_turn) = (began, false);
         self.host.set_clock(self.node.clock());
-        self.spent.live = self.take_live(inbox, next_beat);
+        let is_due = self.live.is_due(began) || !self.is_on_beat();
+        self.spent.live = if is_due { self.take_live(inbox, next_beat) } else { Duration::ZERO };
         self.take_bulk(inbox, began.saturating_sub(self.spent.first_half));
         let mut at = began;
-        lap("live", &mut at);
         self.load_cached();
-        lap("loads2", &mut at);
+        lap("live", &mut at);
         self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
         lap("flush2", &mut at);
@@ -86,11 +137,13 @@ impl Worker {
         let took = self.spent.first_half + (uptime() - began);
         self.spent.other_work = took.saturating_sub(self.spent.live + self.spent.requests);
         inbox.note_turn(took);
-        self.node.inboxes.dozers.rouse_unless_turning();
+        if switch(trial::QUIET) == 0 || !rests {
+            self.node.inboxes.dozers.rouse_unless_turning();
+        }
         rests
     }
 
-    fn load_cached(&mut self) {
+    pub(super) fn load_cached(&mut self) {
         if self.host.load_cached(&*self.node.disk.store) {
             self.resume_loaded();
         }
