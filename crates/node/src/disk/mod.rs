@@ -106,6 +106,7 @@ impl LogNews {
     fn take_in(&self, event: LogEvent, inboxes: &Inboxes) {
         match event {
             LogEvent::Synced { batches, took } => {
+                crate::worker::trial::note("sync", took);
                 self.slowest_sync_nanos.fetch_max(took.as_nanos() as u64, Relaxed);
                 if took > HUNG_AFTER {
                     self.hung_until_millis.store((uptime() + HUNG_AFTER).as_millis() as u64, Relaxed);

@@ -93,6 +93,9 @@ impl Node {
         let send = |may_wait| {
             if may_wait { sender.send_if_due(&self.transport) } else { sender.send(&self.transport) }
         };
+        let mut at = super::uptime();
+        super::trial::note("late", at.saturating_sub(beat));
+        let began = at;
         sender.begin_turn();
         self.inboxes.dozers.begin_turn();
         self.disk.log.begin_turn();
@@ -107,7 +110,9 @@ impl Node {
         }
         self.disk.log.end_turn();
         sender.end_turn();
+        super::trial::lap("first", &mut at);
         send(is_on_beat);
+        super::trial::lap("send", &mut at);
         self.inboxes.dozers.end_turn();
         let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
         for inbox in begun {
@@ -116,6 +121,7 @@ impl Node {
             }
         }
         send(is_on_beat && rests);
+        super::trial::note("turn", super::uptime() - began);
         rests
     }
 }

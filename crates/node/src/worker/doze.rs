@@ -110,6 +110,7 @@ impl Doze {
             return false;
         }
         if let Some(since) = self.reading_since.take() {
+            super::trial::note("door_done", (uptime() + Duration::from_millis(1)).saturating_sub(self.beat));
             smooth(&mut self.usual_reading, (uptime() - since).min(LONGEST_READING));
             if self.stands_in {
                 node.stand_in(self.beat, self.usual_reading);
@@ -127,6 +128,7 @@ impl Doze {
         dozer.alarm_micros.store(0, SeqCst);
         let now = uptime();
         if now >= alarm {
+            super::trial::note("door_late", now - alarm);
             (self.beat, self.reading_since) = (beat, Some(now));
         }
         // One that was roused only writes its answers. If it then waited for its sockets, it would wake once more.

@@ -26,6 +26,7 @@ mod short_read;
 mod stand_in;
 mod strangers;
 mod tickets;
+pub mod trial;
 mod turn;
 mod usage;
 mod waiting;
@@ -166,6 +167,9 @@ impl Worker {
     fn run(mut self) {
         let node = self.node.clone();
         let (index, inbox) = (self.index, &node.inboxes.all()[self.index]);
+        if index == 0 {
+            trial::start();
+        }
         let mut patience = Duration::ZERO;
         self.host.set_clock(node.clock());
         self.look();
@@ -266,6 +270,7 @@ impl Worker {
             && let Some(batch) = inbox.take_batch()
         {
             batch.calls.prefetch();
+            trial::note("age", self.now.saturating_sub(batch.arrived));
             calls += batch.calls.len();
             let reply = self.replies.open(batch.asker, batch.account, batch.calls.len());
             self.intake.push_back((reply, batch.arrived, batch.calls));

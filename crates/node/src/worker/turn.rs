@@ -9,6 +9,7 @@ use std::time::Duration;
 use trellis_replica::BatchId;
 
 use super::inbox::{Event, Inbox};
+use super::trial::lap;
 use super::{Worker, lanes, uptime};
 
 const SHARE_USAGE_EVERY: Duration = Duration::from_millis(100);
@@ -40,18 +41,24 @@ impl Worker {
             self.resume_loaded();
         }
         self.take_frames();
+        let mut at = began;
+        lap("order", &mut at);
         let intake_began = uptime();
         self.take_requests(inbox, intake_began + lanes::time_for_requests(self.spent.live));
         self.spent.requests = uptime() - intake_began;
+        lap("requests", &mut at);
         self.load_cached();
+        lap("loads1", &mut at);
         for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
             shedding.review_if_due(turnstile, self.now);
         }
         // A request may have been sent since this turn began, and its stamp must not be older than that.
         self.host.set_clock(self.node.clock());
         self.host.flush_without_timers(&mut self.output);
+        lap("flush1", &mut at);
         self.hand_to_log();
         self.end_work(inbox);
+        lap("hand1", &mut at);
         self.spent.first_half = uptime() - began;
     }
 
@@ -63,9 +70,13 @@ impl Worker {
         self.host.set_clock(self.node.clock());
         self.spent.live = self.take_live(inbox, next_beat);
         self.take_bulk(inbox, began.saturating_sub(self.spent.first_half));
+        let mut at = began;
+        lap("live", &mut at);
         self.load_cached();
+        lap("loads2", &mut at);
         self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
+        lap("flush2", &mut at);
         let deliveries = std::mem::take(&mut self.deliveries);
         let rests = !self.is_behind() && self.pace.rests(deliveries, next_beat, &self.node.inboxes.crowd);
         if !rests {
