@@ -21,7 +21,9 @@ nodes = [int(p) for t in Path(f"/proc/{bench.pid}/task").iterdir() for p in (t /
 def cpu():
     used = collections.Counter()
     for t in (t for p in nodes for t in Path(f"/proc/{p}/task").iterdir()):
-        try: used[(t / "comm").read_text()[:4]] += int((t / "schedstat").read_text().split()[0])
+        try:
+            name, (ran, waited, _) = (t / "comm").read_text()[:4], (t / "schedstat").read_text().split()
+            used[name] += int(ran); used["queued"] += int(waited)
         except OSError: pass
     return used
 def until(moment): time.sleep(max(0, moment - time.time()))
@@ -41,11 +43,11 @@ def quantile(counts, q):
     return next(25 * (i + 1) for i, c in enumerate(counts) if (left := left - c) <= 0)
 median = statistics.median
 for name, _ in conditions:
-    rows = [f"{k} {median(it.get(k, 0) for it in used[name]):.1f}" for k in ["work", "door", "log\n", "peer"]]
-    totals = " ".join(f"{sum(v for k, v in it.items() if k != 'stor'):.1f}" for it in used[name])
+    rows = [f"{k} {median(it.get(k, 0) for it in used[name]):.1f}" for k in ["work", "door", "log\n", "peer", "queued"]]
+    totals = " ".join(f"{sum(v for k, v in it.items() if k not in ('stor', 'queued')):.1f}" for it in used[name])
     seconds = [timeline[n * WINDOW + s] for n, it in enumerate(plan) if it[0] == name for s in (1, 2, 3)]
     waits = " ".join(f"{op} " + "/".join(f"{median(s['ops'][op][q] for s in seconds):.1f}" for q in ("p50_ms", "p99_ms")) for op in ("read", "edit", "claim"))
     print(name, totals, "(" + " ".join(rows).replace("\n", "") + ")", waits, f"late {median(s['late_p99_ms'] for s in seconds):.1f}")
     if name in os.environ.get("PARTS", name).split():
-        print("  ", " ".join(f"{part} {c[400] // sum(c[:400])}/{quantile(c[:400], .99)}" for (of, part), c in parts.items() if of == name and sum(c)), f"turns/s {sum(parts[name, 'turn'][:400]) // (4.3 * rounds * 5):.0f}")
+        print("  ", " ".join(f"{part} {c[400] // sum(c[:400])}/{quantile(c[:400], .99)}/{quantile(c[:400], .999)}" for (of, part), c in parts.items() if of == name and sum(c) and part not in ("loads1", "loads2", "door_done")), f"turns/s {sum(parts[name, 'turn'][:400]) // (4.3 * rounds * 5):.0f}")
 print("visible", report["visible_p50_ms"], report["visible_p99_ms"], "violations", report["violations"], report["errors"])

@@ -93,3 +93,5 @@ fn remove_rare<T: Ord>(set: &mut std::collections::BTreeSet<T>, member: &T) {
         set.remove(member);
     }
 }
+
+pub static SLICES: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);

@@ -3,6 +3,7 @@
 //! Each frame stands alone, since datagrams keep no order.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
 
@@ -19,11 +20,32 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-/// None if that is not worth it.
-pub(crate) fn compress(payload: &[u8]) -> Option<Bytes> {
-    if !LENGTHS.contains(&payload.len()) {
-        return None;
+/// The latest payloads, and what became of them. All replicas get the same edits, and often the same entries.
+#[derive(Default)]
+pub(crate) struct Recent(VecDeque<(Bytes, Option<Bytes>)>);
+
+impl Recent {
+    /// More than one peer gets at a time, unless something has held the sender up.
+    const MAX: usize = 32;
+
+    /// None if that is not worth it.
+    pub fn compress(&mut self, payload: &Bytes) -> Option<Bytes> {
+        if !LENGTHS.contains(&payload.len()) {
+            return None;
+        }
+        if let Some((_, compressed)) = self.0.iter().find(|(earlier, _)| earlier == payload)
+            && crate::ONCE.load(std::sync::atomic::Ordering::Relaxed)
+        {
+            return compressed.clone();
+        }
+        let compressed = compress(payload);
+        self.0.truncate(Self::MAX - 1);
+        self.0.push_front((payload.clone(), compressed.clone()));
+        compressed
     }
+}
+
+fn compress(payload: &[u8]) -> Option<Bytes> {
     let compressed = COMPRESSOR.with_borrow_mut(|it| it.compress(payload)).ok()?;
     (compressed.len() < payload.len()).then(|| compressed.into())
 }

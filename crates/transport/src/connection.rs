@@ -20,6 +20,7 @@ use trellis_mesh::{Lane, NodeId, Waits};
 use crate::Flow;
 use crate::backlog::Backlog;
 use crate::carrier::TunnelReader;
+use crate::compression::Recent;
 use crate::frame::Outgoing;
 use crate::hub::Hub;
 use crate::intake::Intake;
@@ -65,11 +66,14 @@ impl State {
 
 /// Frames that have been queued and leave when this is dropped, sharing packets and system calls.
 #[derive(Default)]
-pub struct Writes(Vec<Arc<Connection>>);
+pub struct Writes {
+    connections: Vec<Arc<Connection>>,
+    compressed: Recent,
+}
 
 impl Drop for Writes {
     fn drop(&mut self) {
-        self.0.iter().for_each(|connection| connection.flush());
+        self.connections.iter().for_each(|connection| connection.flush());
     }
 }
 
@@ -94,11 +98,11 @@ impl Connection {
 
     pub fn send(self: Arc<Self>, flow: Flow, mut frame: Outgoing, writes: &mut Writes) -> bool {
         if self.compresses.load(Relaxed) {
-            frame.compress();
+            frame.compress(&mut writes.compressed);
         }
         let is_taken = self.intake.lock().push(flow, frame);
-        if is_taken && !writes.0.iter().any(|other| Arc::ptr_eq(other, &self)) {
-            writes.0.push(self);
+        if is_taken && !writes.connections.iter().any(|other| Arc::ptr_eq(other, &self)) {
+            writes.connections.push(self);
         }
         is_taken
     }

@@ -13,7 +13,7 @@ use std::time::Instant;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use trellis_mesh::{Lane, MOST_RELAYS, NodeId};
 
-use crate::compression::{compress, decompress};
+use crate::compression::{Recent, decompress};
 
 /// The longest payload. Replicas page what is long, but the answer to a call that was passed on goes whole, since its
 /// client waits only seconds. So this is the longest message that protobuf allows, and its wrapping.
@@ -84,8 +84,8 @@ impl Envelope {
 
 impl Outgoing {
     /// Call it at most once, and before any `read`.
-    pub fn compress(&mut self) {
-        if let Some(payload) = compress(&self.payload) {
+    pub fn compress(&mut self, recent: &mut Recent) {
+        if let Some(payload) = recent.compress(&self.payload) {
             (&mut self.header[..]).put_u32_le(payload.len() as u32);
             self.header[SHORTEST_HEADER - 1] |= COMPRESSED;
             self.payload = payload;

@@ -49,3 +49,5 @@ pub use inquiry::Inquirer;
 pub use peer::Traffic;
 pub use tls::{Tls, provider as crypto_provider};
 pub use transport::Transport;
+
+pub static ONCE: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);

@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 
 use super::Worker;
 use super::inbox::{Inbox, Reliever};
-use super::pace::BEAT;
 use crate::node::Node;
 
 /// What one thread's turns may take on a usual beat.
@@ -29,7 +28,7 @@ impl CrewSize {
 
     /// `work` is what all workers' turns take on a beat. It shrinks only with a margin, so that it does not flap.
     pub fn fit(&self, work: Duration) {
-        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.as_nanos()) as usize).max(1);
+        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.min(super::trial::beat() / 2).as_nanos()) as usize).max(1);
         self.0.store(self.0.load(Relaxed).clamp(needed(work), needed(work * 5 / 4)), Relaxed);
     }
 }
@@ -59,7 +58,7 @@ impl<'a> Member<'a> {
 
     /// Settles whose turns it takes after this beat. `rests` says whether its own worker keeps the beat.
     pub fn plan(&mut self, beat: Duration, rests: bool) {
-        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + BEAT);
+        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + crate::worker::trial::beat());
         let size = Some(inboxes.crew.0.load(Relaxed))
             .filter(|size| self.index < *size && rests && inboxes.crowd.keeps(next));
         if size != self.size {
@@ -76,6 +75,14 @@ impl<'a> Member<'a> {
 }
 
 impl Node {
+    pub(super) fn send_freed(&self) {
+        if super::trial::switch(super::trial::SHARE) == 1 && self.inboxes.crowd.keeps(super::pace::beat_after(super::uptime())) {
+            self.inboxes.sender.send_if_due(&self.transport)
+        } else {
+            self.inboxes.sender.send(&self.transport)
+        }
+    }
+
     /// Takes the turns of `own` and of those `others` that are relieved `by` this thread: all first halves, and then all
     /// second ones. It locks one worker at a time, so that a long turn holds up no other beyond its relief.
     ///
@@ -89,13 +96,13 @@ impl Node {
     ) -> bool {
         let (sender, mut begun) = (&self.inboxes.sender, SmallVec::<[_; 8]>::new());
         // Off the beat, threads turn at different times, and none is worth waiting for.
-        let is_on_beat = self.inboxes.crowd.keeps(beat + BEAT);
+        let is_on_beat = self.inboxes.crowd.keeps(beat + crate::worker::trial::beat());
         let send = |may_wait| {
             if may_wait { sender.send_if_due(&self.transport) } else { sender.send(&self.transport) }
         };
-        let mut at = super::uptime();
-        super::trial::note("late", at.saturating_sub(beat));
-        let began = at;
+        let mut at = super::trial::clock();
+        super::trial::note("late", super::uptime().saturating_sub(beat));
+        let mut began = at;
         sender.begin_turn();
         self.inboxes.dozers.begin_turn();
         self.disk.log.begin_turn();
@@ -114,14 +121,14 @@ impl Node {
         send(is_on_beat);
         super::trial::lap("send", &mut at);
         self.inboxes.dozers.end_turn();
-        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
+        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + crate::worker::trial::beat()));
         for inbox in begun {
-            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + BEAT)) {
+            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + crate::worker::trial::beat())) {
                 inbox.end_relief(by, beat);
             }
         }
         send(is_on_beat && rests);
-        super::trial::note("turn", super::uptime() - began);
+        super::trial::lap("turn", &mut began);
         rests
     }
 }

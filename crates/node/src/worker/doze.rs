@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::Duration;
 
-use super::pace::{BEAT, beat_after, smooth};
+use super::pace::{beat_after, smooth};
 use super::uptime;
 use crate::node::Node;
 
@@ -117,7 +117,7 @@ impl Doze {
             }
         }
         let now = uptime();
-        let beat = (self.beat + BEAT).max(beat_after(now) - BEAT);
+        let beat = (self.beat + crate::worker::trial::beat()).max(beat_after(now) - crate::worker::trial::beat());
         if !node.inboxes.crowd.keeps(beat) {
             return false;
         }

@@ -31,12 +31,16 @@ impl Inboxes {
             inbox.post_synced(batch);
         }
         helped.iter_mut().for_each(|worker| self.sender.add(&mut worker.output));
-        if let Some(worker) = helped.first() {
-            self.sender.send(&worker.node.transport);
+        let node = helped.first().map(|worker| worker.node.clone());
+        if super::trial::switch(super::trial::LET_GO) == 0 {
+            node.iter().for_each(|node| node.send_freed());
         }
         for mut worker in helped {
             worker.take_output();
             worker.send_replies();
+        }
+        if super::trial::switch(super::trial::LET_GO) == 1 {
+            node.iter().for_each(|node| node.send_freed());
         }
         self.dozers.rouse();
     }

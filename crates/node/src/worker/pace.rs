@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use super::uptime;
 
-pub const BEAT: Duration = Duration::from_millis(2);
 /// How long before the beat peers' sockets are read.
 pub const LEAD: Duration = Duration::from_micros(250);
 /// For how long one worthwhile rest keeps the whole node on the beat.
@@ -21,7 +20,7 @@ const WORTHWHILE: usize = 3;
 const TURNS_BETWEEN_TRIES: u32 = 16;
 
 pub fn beat_after(time: Duration) -> Duration {
-    let beat = BEAT.as_micros() as u64;
+    let beat = crate::worker::trial::beat().as_micros() as u64;
     Duration::from_micros((time.as_micros() as u64 / beat + 1) * beat)
 }
 
@@ -78,7 +77,7 @@ mod tests {
 
     fn rests(deliveries: impl Fn(u32) -> usize) -> usize {
         let (mut pace, crowd) = (Pace::default(), Crowd::default());
-        (1..=100).filter(|turn| pace.rests(deliveries(*turn), BEAT * *turn, &crowd)).count()
+        (1..=100).filter(|turn| pace.rests(deliveries(*turn), crate::worker::trial::beat() * *turn, &crowd)).count()
     }
 
     #[test]

@@ -5,6 +5,30 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 static SWITCHES: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+/// What a sync frees shares the write of a turn that is under way.
+pub const SHARE: usize = 0;
+/// The log's thread lets go of the workers before it writes.
+pub const LET_GO: usize = 1;
+/// Equal frames are compressed once.
+pub const ONCE: usize = 2;
+/// Microseconds less in a beat.
+pub const SHORTER: usize = 3;
+/// The parts are timed by the thread's CPU clock.
+pub const CPU: usize = 4;
+/// Checkpoints and chores come in smaller slices.
+pub const SLICES: usize = 5;
+
+pub fn clock() -> Duration {
+    if switch(CPU) == 0 {
+        return super::uptime();
+    }
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+pub fn beat() -> Duration {
+    Duration::from_micros(2000 - switch(SHORTER))
+}
+
 const BUCKETS: usize = 400;
 const WIDTH: u64 = 25;
 const NAMES: [&str; 16] = [
@@ -26,8 +50,8 @@ pub fn note(name: &str, took: Duration) {
 
 #[inline]
 pub fn lap(name: &str, since: &mut Duration) {
-    let now = super::uptime();
-    note(name, now - std::mem::replace(since, now));
+    let now = clock();
+    note(name, now.saturating_sub(std::mem::replace(since, now)).min(Duration::from_millis(50)));
 }
 
 pub fn start() {
@@ -51,6 +75,8 @@ pub fn start() {
             for (slot, word) in SWITCHES.iter().zip(text.split_whitespace().skip(1)) {
                 slot.store(word.parse().unwrap(), Relaxed);
             }
+            trellis_transport::ONCE.store(switch(ONCE) == 1, Relaxed);
+            trellis_replica::SLICES.store(switch(SLICES) == 1, Relaxed);
             last = text;
         }
     });

@@ -27,6 +27,7 @@ pub struct Spent {
 impl Worker {
     pub(super) fn begin_turn(&mut self, inbox: &Inbox) {
         let (began, mut events) = (uptime(), std::mem::take(&mut self.events));
+        let mut at = super::trial::clock();
         inbox.begin_work(began);
         inbox.take_events(&mut events);
         inbox.take_synced().into_iter().for_each(|batch| self.host.synced(batch));
@@ -41,7 +42,6 @@ impl Worker {
             self.resume_loaded();
         }
         self.take_frames();
-        let mut at = began;
         lap("order", &mut at);
         let intake_began = uptime();
         self.take_requests(inbox, intake_began + lanes::time_for_requests(self.spent.live));
@@ -65,12 +65,12 @@ impl Worker {
     /// Says whether the worker may rest until `next_beat`.
     pub(super) fn end_turn(&mut self, inbox: &Inbox, next_beat: Duration) -> bool {
         let began = uptime();
+        let mut at = super::trial::clock();
         inbox.begin_work(began);
         self.now = began;
         self.host.set_clock(self.node.clock());
         self.spent.live = self.take_live(inbox, next_beat);
         self.take_bulk(inbox, began.saturating_sub(self.spent.first_half));
-        let mut at = began;
         lap("live", &mut at);
         self.load_cached();
         lap("loads2", &mut at);
@@ -149,7 +149,7 @@ impl Worker {
         let (sender, has_frames) = (&self.node.inboxes.sender, !self.output.frames.is_empty());
         sender.add(&mut self.output);
         if has_frames {
-            sender.send(&self.node.transport);
+            self.node.send_freed();
         }
         self.hand_on();
     }

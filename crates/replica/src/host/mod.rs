@@ -919,7 +919,7 @@ impl<O: Object> Host<O> {
     /// milliseconds. So beyond a fair share, they do the next ones some ticks sooner.
     fn stagger_chores(&mut self, ticked: &[usize]) {
         const MIN_SHARE: usize = 32;
-        let share = self.shards.len().div_ceil(9).max(MIN_SHARE);
+        let share = self.shards.len().div_ceil(9).max(if crate::SLICES.load(std::sync::atomic::Ordering::Relaxed) { 8 } else { MIN_SHARE });
         for (ticks, group) in (0..).zip(ticked.chunks(share)).skip(1) {
             for at in group {
                 let shard = self.shards[*at].as_mut().expect("shards are never removed");
