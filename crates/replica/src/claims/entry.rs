@@ -59,6 +59,12 @@ impl Command {
         (kind == 0).then_some((key, turn))
     }
 
+    /// Whether it has a tentative entry. It reads only the front.
+    pub fn is_tentative(encoded: &[u8]) -> bool {
+        let front = wire::decode_front::<(u32, Seats, &[u8], u64, Seats)>(encoded);
+        front.is_ok_and(|((kind, .., awaits), _)| kind == 0 && !awaits.is_empty())
+    }
+
     pub fn entry(encoded: &[u8]) -> Option<Entry> {
         if let Ok(Self::Take(_, entry)) = wire::decode(encoded) { Some(*entry) } else { None }
     }

@@ -295,6 +295,10 @@ impl Replica {
         seats
     }
 
+    pub(super) fn is_first_candidate(&self, cx: &Context) -> bool {
+        self.candidates(cx).first().copied() == self.tenancy.seat
+    }
+
     fn best_placed(&self, cx: &Context) -> Seats {
         let fit: Seats = self.voters(cx, Health::Well).iter().filter(|seat| self.is_fit(cx, *seat)).collect();
         let cost = |seat: Seat| cx.peers.cost_of_leading(self.tenancy.node(seat));
@@ -467,11 +471,10 @@ impl Replica {
     }
 
     pub fn has_leader_chores(&self, cx: &Context) -> bool {
-        let me = self.tenancy.seat;
         self.group.leading_term().is_some()
             && (self.is_taking_over()
                 || self.election.is_handing_over()
-                || self.candidates(cx).first().copied() != me
+                || !self.is_first_candidate(cx)
                 || self.peers_in_reach(cx).iter().any(|seat| self.lag(seat).is_some()))
     }
 

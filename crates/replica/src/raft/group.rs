@@ -3,6 +3,7 @@
 //! Raft is told that its writes are durable at once. That is safe because nothing that it sends leaves
 //! the host before they are.
 
+mod owed_answer;
 mod ready;
 mod steady;
 
@@ -167,6 +168,7 @@ pub struct Group {
     last_ready: ready::State,
     /// The messages of the [short paths](steady) that have yet to be sent.
     steady: Vec<(Seat, RaftMessage)>,
+    owed_answer: owed_answer::OwedAnswer,
     /// The last entry with an operation of this replica's. It commits no further by itself, so that a leader can tell from
     /// its log who may know of a later commit than its own.
     coordinated: LogEnd,
@@ -207,6 +209,7 @@ impl Group {
             last_ready: ready::State::of(&node.raft),
             node,
             steady: Vec::new(),
+            owed_answer: Default::default(),
             append_bytes,
             acks: Acks::default(),
             coordinated: LogEnd::default(),
@@ -233,6 +236,7 @@ impl Group {
         self.node = start(std::mem::take(self.log_mut()), seat, self.dispatched, self.append_bytes);
         self.last_ready = ready::State::of(self.raft());
         self.steady.clear();
+        self.owed_answer = Default::default();
         self.acks.forget();
         self.awaited.clear();
         self.awaited_snapshot = None;
@@ -337,6 +341,7 @@ impl Group {
         prefetch(&self.node.raft);
         prefetch(&self.last_ready);
         prefetch(&self.steady);
+        prefetch(&self.owed_answer);
         prefetch(&self.coordinated);
         prefetch(&self.unapplied);
         prefetch(&self.awaited);
@@ -490,6 +495,11 @@ impl Replica {
         }
     }
 
+    /// Whether that could commit nothing. A coordinator needs only the first acknowledgements of an entry.
+    pub fn is_ack_needless(&self, lives: Digest, through: LogEnd) -> bool {
+        through.index <= self.group.raft().raft_log.committed && lives == self.lives.digest()
+    }
+
     /// An entry of this term has come from the leader's disk. That leader is forgotten if its seat has a new incarnation.
     fn count_acks(&mut self, cx: &mut Context) {
         self.drive_raft(cx);
@@ -585,6 +595,7 @@ impl Replica {
         if kind == MessageType::MsgAppend {
             return self.on_append(cx, seat, message);
         }
+        self.group.give_owed_answer();
         let RaftMessage { term, at, commit, reject, era, .. } = message;
         let mut message = message.for_library(kind, seat, self.group.raft().id);
         if kind == MessageType::MsgRequestPreVoteResponse && reject.is_none() {
@@ -643,6 +654,7 @@ impl Replica {
             coordinates = append.entries.iter().any(|(_, command)| is_own(command));
             self.group.append_steadily(from, append);
         } else {
+            self.group.give_owed_answer();
             let mut append = append.for_library(MessageType::MsgAppend, from, self.group.raft().id);
             // The library would drop all of it. That is common here, since a coordinator may commit before its leader.
             skip_committed(&mut append, self.group.raft().raft_log.committed);

@@ -52,7 +52,7 @@ impl Group {
     }
 
     pub(super) fn append_steadily(&mut self, from: Seat, append: RaftMessage) {
-        let mut index = append.at.index;
+        let (mut index, is_put_off) = (append.at.index, self.put_off_answer(from, &append.entries));
         for entry in append.entries {
             index += 1;
             self.push_unstable(index, entry);
@@ -60,9 +60,15 @@ impl Group {
         let raft = self.raft_mut();
         raft.election_elapsed = 0;
         raft.raft_log.commit_to(append.commit.min(index));
-        let (at, commit) = (LogEnd { term: 0, index }, raft.raft_log.committed);
-        let answer = message(MessageType::MsgAppendResponse, append.term, at, commit, SmallVec::new());
-        self.steady.push((from, answer));
+        if !is_put_off {
+            self.answer_append(from, index);
+        }
+    }
+
+    pub(super) fn answer_append(&mut self, leader: Seat, index: u64) {
+        let (at, commit) = (LogEnd { term: 0, index }, self.raft().raft_log.committed);
+        let answer = message(MessageType::MsgAppendResponse, self.term(), at, commit, SmallVec::new());
+        self.steady.push((leader, answer));
     }
 
     fn end_with_unstable(&self) -> LogEnd {
