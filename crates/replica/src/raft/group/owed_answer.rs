@@ -75,3 +75,45 @@ impl Replica {
         self.group.owed_answer.may_wait_in.is_some() && !self.silent(cx).is_empty()
     }
 }
+
+#[test]
+fn only_the_answers_to_tentative_entries_of_other_coordinators_wait_and_only_while_all_are_well() {
+    use trellis_mesh::NodeId;
+
+    use super::{raft_id, steady};
+    use crate::claims::entry::Entry;
+    use crate::rig::{ME, Rig};
+    use crate::{Seats, wire};
+
+    const LEADER: Seat = Seat(1);
+    fn answers(rig: &mut Rig) -> Vec<u64> {
+        rig.replica().group.steady.drain(..).map(|(_, it)| it.at.index).collect()
+    }
+    let append = |rig: &mut Rig, asker, awaits| {
+        let mut entry = Entry { awaits, ..crate::claims::samples::entry(1) };
+        entry.operations[0].asker = asker;
+        let (group, command) = (&mut rig.replica().group, wire::encode(&Command::take(entry)).into());
+        let (kind, at) = (raft::eraftpb::MessageType::MsgAppend, group.end_with_unstable());
+        group.append_steadily(LEADER, steady::message(kind, 1, at, 0, [(1, command)].into()));
+        answers(rig)
+    };
+    let tick = |rig: &mut Rig| {
+        rig.shard.replica.tick_owed_answer(&rig.cx);
+        answers(rig)
+    };
+    let (rig, witness) = (&mut Rig::new(crate::Tenant::founder(ME)), Seats::NONE.with(Seat(4)));
+    rig.replica().standing.rejoined = Seats::first(5);
+    rig.replica().group.raft_mut().become_follower(1, raft_id(LEADER));
+    tick(rig);
+    assert_eq!(append(rig, Seat(2), witness), [1], "the leader would hand over to this seat");
+
+    rig.cx.peers.set_cost_of_leading(ME, 900);
+    tick(rig);
+    let entries = [(Seat(2), witness), (Seat(0), witness), (LEADER, witness), (Seat(2), Seats::NONE)];
+    assert_eq!(entries.map(|(asker, awaits)| append(rig, asker, awaits)), [vec![], vec![], vec![4], vec![5]]);
+    assert_eq!([tick(rig), append(rig, Seat(2), witness), tick(rig)], [vec![], vec![], vec![6]]);
+
+    assert!(append(rig, Seat(2), witness).is_empty());
+    rig.set_health(NodeId(3), Health::Ailing);
+    assert_eq!([tick(rig), append(rig, Seat(2), witness)], [[7], [8]]);
+}

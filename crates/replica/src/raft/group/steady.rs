@@ -71,7 +71,7 @@ impl Group {
         self.steady.push((leader, answer));
     }
 
-    fn end_with_unstable(&self) -> LogEnd {
+    pub(super) fn end_with_unstable(&self) -> LogEnd {
         let log = &self.raft().raft_log;
         LogEnd { term: log.last_term(), index: log.last_index() }
     }
@@ -84,7 +84,7 @@ impl Group {
     }
 }
 
-fn message(
+pub(super) fn message(
     kind: MessageType,
     term: u64,
     at: LogEnd,
