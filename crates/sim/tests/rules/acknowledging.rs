@@ -167,16 +167,18 @@ fn a_follower_that_has_voted_in_a_later_term_acknowledges_nothing_of_the_earlier
     );
 }
 
+/// West can learn of these commits only from the followers' answers, which they put off while the shard is busy.
 #[test]
 fn a_leader_gets_the_answers_that_were_put_off_though_nothing_follows_and_it_cannot_prod() {
     tell(
         "
+        with 200 lists
         ann@east add milk 1  -> ok
-        wait 1500
+        claims 1000 east
+        waits under 400
         drop Raft.Heartbeat
         hold Raft.AppendResponse
         ann@east claim milk  -> won 1
-        wait 400
         deliver Raft.AppendResponse from central north south east
     ",
     );

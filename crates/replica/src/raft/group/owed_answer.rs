@@ -5,7 +5,8 @@
 //! answer for several of them: with the next that cannot wait, or at the shard's next chores.
 //!
 //! To Raft that is only a delay in the network. It is kept short where it could be felt: while any seat is unwell or silent,
-//! and at the seat to which the leader would hand over, every answer leaves at once.
+//! and at the seat to which the leader would hand over, every answer leaves at once. So it does in a quiet shard, where no
+//! later answer would take its place.
 
 use raft::StateRole;
 use trellis_mesh::Health;
@@ -17,12 +18,17 @@ use crate::host::context::Context;
 use crate::raft::raft_log::Logged;
 use crate::replica::Replica;
 
+/// A shard is busy if it has had so many entries between two chores.
+const BUSY_ENTRIES: u64 = 2;
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct OwedAnswer {
     /// The term and the leader whose answers may wait.
     may_wait_in: Option<(u64, Seat)>,
     /// That leader has yet to be told of the last entries.
     is_owed: bool,
+    /// The log's next index at the last chores.
+    next_index: u64,
 }
 
 impl Group {
@@ -61,13 +67,15 @@ impl Replica {
         if self.may_promise() {
             self.group.give_owed_answer();
         }
+        let next_index = self.group.next_index();
         let may_wait = |_: &_| {
-            self.voters(cx, Health::Well) == self.tenancy.seats()
+            next_index >= self.group.owed_answer.next_index + BUSY_ENTRIES
+                && self.voters(cx, Health::Well) == self.tenancy.seats()
                 && self.silent(cx).is_empty()
                 && !self.is_first_candidate(cx)
         };
         self.group.owed_answer =
-            OwedAnswer { may_wait_in: self.group.followed().filter(may_wait), is_owed: false };
+            OwedAnswer { may_wait_in: self.group.followed().filter(may_wait), is_owed: false, next_index };
     }
 
     /// A seat has fallen silent, and it may be a coordinator.
@@ -102,18 +110,20 @@ fn only_the_answers_to_tentative_entries_of_other_coordinators_wait_and_only_whi
         answers(rig)
     };
     let (rig, witness) = (&mut Rig::new(crate::Tenant::founder(ME)), Seats::NONE.with(Seat(4)));
+    let append_two = |rig: &mut Rig| [(); 2].map(|()| append(rig, Seat(2), witness)).concat();
     rig.replica().standing.rejoined = Seats::first(5);
     rig.replica().group.raft_mut().become_follower(1, raft_id(LEADER));
-    tick(rig);
-    assert_eq!(append(rig, Seat(2), witness), [1], "the leader would hand over to this seat");
+    assert_eq!([append_two(rig), tick(rig)].concat(), [1, 2]);
+    assert_eq!(append_two(rig), [3, 4], "the leader would hand over to this seat");
 
     rig.cx.peers.set_cost_of_leading(ME, 900);
     tick(rig);
     let entries = [(Seat(2), witness), (Seat(0), witness), (LEADER, witness), (Seat(2), Seats::NONE)];
-    assert_eq!(entries.map(|(asker, awaits)| append(rig, asker, awaits)), [vec![], vec![], vec![4], vec![5]]);
-    assert_eq!([tick(rig), append(rig, Seat(2), witness), tick(rig)], [vec![], vec![], vec![6]]);
+    assert_eq!(entries.map(|(asker, awaits)| append(rig, asker, awaits)).concat(), [7, 8]);
+    assert_eq!([tick(rig), append_two(rig), tick(rig)], [vec![], vec![], vec![10]]);
+    assert_eq!([tick(rig), append_two(rig)].concat(), [11, 12], "the shard was quiet");
 
-    assert!(append(rig, Seat(2), witness).is_empty());
+    assert!([tick(rig), append_two(rig)].concat().is_empty());
     rig.set_health(NodeId(3), Health::Ailing);
-    assert_eq!([tick(rig), append(rig, Seat(2), witness)], [[7], [8]]);
+    assert_eq!([tick(rig), append_two(rig)].concat(), [14, 15, 16]);
 }
