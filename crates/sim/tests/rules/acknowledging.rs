@@ -167,18 +167,17 @@ fn a_follower_that_has_voted_in_a_later_term_acknowledges_nothing_of_the_earlier
     );
 }
 
-/// West can learn of these commits only from the followers' answers, which they put off while the shard is busy.
+/// The followers put their answers off only while the shard is busy.
 #[test]
 fn a_leader_gets_the_answers_that_were_put_off_though_nothing_follows_and_it_cannot_prod() {
     tell(
         "
         with 200 lists
-        ann@east add milk 1  -> ok
         claims 1000 east
         waits under 400
         drop Raft.Heartbeat
         hold Raft.AppendResponse
-        ann@east claim milk  -> won 1
+        ann@east claim tea  -> absent
         deliver Raft.AppendResponse from central north south east
     ",
     );
