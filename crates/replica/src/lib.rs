@@ -94,3 +94,8 @@ fn remove_rare<T: Ord>(set: &mut std::collections::BTreeSet<T>, member: &T) {
         set.remove(member);
     }
 }
+
+fn off(bit: u32) -> bool {
+    static OFF: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("OFF").map_or(0, |it| it.parse().unwrap()));
+    *OFF & bit != 0
+}

@@ -196,7 +196,7 @@ impl<O: Object> Visit<'_, O> {
         (self.slot.listed_untidy, self.slot.listed_crowded) = (false, false);
         let Self { replica: Replica { untidy, .. }, slot, .. } = self;
         slot.unlisted_untidy =
-            slot.unlisted_untidy || !untidy.note_change(&slot.key, slot.object.garbage() == Garbage::None);
+            slot.unlisted_untidy && !crate::off(2) || !untidy.note_change(&slot.key, slot.object.garbage() == Garbage::None);
         debug_assert!(!(slot.unlisted_untidy && untidy.has(&slot.key)));
         if !self.has_crowd(self.slot.seen()) {
             remove_rare(&mut self.replica.crowded, &self.slot.key);

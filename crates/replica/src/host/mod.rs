@@ -552,14 +552,14 @@ impl<O: Object> Host<O> {
                     let at = self.index_of(id).expect("other hosts' messages were skipped");
                     self.take_edit(at, |shard, cx| shard.receive_change(cx, &change, wire::change_in(piece)));
                 }
-                Message::Poll(..) | Message::Report(..) => {
+                Message::Poll(..) | Message::Report(..) if !crate::off(2) => {
                     let at = self.index_of(id).expect("other hosts' messages were skipped");
                     self.take_edit(at, |shard, cx| shard.receive(cx, from, message));
                 }
                 Message::Acked(lives, through)
-                    if self.shard(id).is_some_and(|it| it.replica.is_ack_needless(lives, through)) => {}
+                    if !crate::off(2) && self.shard(id).is_some_and(|it| it.replica.is_ack_needless(lives, through)) => {}
                 // Its step waits for the flush, which prefetches the objects of all steps together.
-                Message::Confirmed(..) => {
+                Message::Confirmed(..) if !crate::off(2) => {
                     let at = self.index_of(id).expect("other hosts' messages were skipped");
                     if let Some(Some(shard)) = self.shards.get_mut(at) {
                         shard.receive(&mut self.cx, from, message);

@@ -182,3 +182,10 @@ fn a_leader_gets_the_answers_that_were_put_off_though_nothing_follows_and_it_can
     ",
     );
 }
+
+#[test]
+fn trial_waits() {
+    let all = "west central north south east";
+    let story = std::env::var("STORY").unwrap_or_default().replace("ALL", all).replace(';', "\n");
+    if !story.is_empty() { tell(&story); }
+}

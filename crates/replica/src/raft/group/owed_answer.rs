@@ -69,7 +69,7 @@ impl Replica {
         }
         let next_index = self.group.next_index();
         let may_wait = |_: &_| {
-            next_index >= self.group.owed_answer.next_index + BUSY_ENTRIES
+            !crate::off(1) && next_index >= self.group.owed_answer.next_index + BUSY_ENTRIES
                 && self.voters(cx, Health::Well) == self.tenancy.seats()
                 && self.silent(cx).is_empty()
                 && !self.is_first_candidate(cx)
