@@ -82,6 +82,11 @@ impl Gather {
         self.tentative.is_some().then_some(self.cutoff)
     }
 
+    /// If not, [`decide`](Self::decide) has nothing to say before the cutoff.
+    pub fn may_decide(&self) -> bool {
+        self.tentative.as_ref().is_some_and(|it| self.reported.covers(it.awaits) || !self.unseen.is_empty())
+    }
+
     /// The witnesses that have reported no edit but those for which `has` holds.
     pub fn heard(&self, has: impl Fn(Dot) -> bool) -> Seats {
         let lacking = self.unseen.iter().filter(|(_, unseen)| !unseen.iter().all(&has));
@@ -105,6 +110,7 @@ impl Gather {
         } else {
             return None;
         };
+        debug_assert!(self.may_decide() || now >= self.cutoff);
         self.tentative = None;
         Some(decision)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use trellis_lattice::{Object, Seen};
 use trellis_mesh::{Health, Lane};
 
-use super::offer::{Poll, Report};
+use super::offer::{Attempt, Poll, Report};
 use crate::message::Message;
 use crate::object::visit::Visit;
 use crate::recovery::gate::{Need, Passage};
@@ -69,5 +69,10 @@ impl<O: Object> Visit<'_, O> {
         if let Some(gather) = self.gather_of(report.attempt) {
             gather.on_report(witness, &report.unseen);
         }
+    }
+
+    /// After a report: whether the object needs another look. Of an operation's reports, at most the last usually matters.
+    pub fn may_decide(&mut self, attempt: Attempt) -> bool {
+        self.gather_of(attempt).is_some_and(|it| it.may_decide())
     }
 }

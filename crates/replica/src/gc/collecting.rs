@@ -58,7 +58,7 @@ impl<O: Object> Visit<'_, O> {
     /// The entry's first step with its time, if that would hold up the host.
     fn slow_step(&self, entry: &Entry) -> Option<(Bytes, u64)> {
         let first = entry.operations.first().filter(|_| entry.expires_at.is_none())?;
-        let is_slow = ends_a_round(&entry.key, first.step.as_ref()?) && self.is_too_large_to_step_here();
+        let is_slow = self.is_too_large_to_step_here() && ends_a_round(&entry.key, first.step.as_ref()?);
         let step = is_slow.then(|| first.admit(&mut self.slot.head.clone()))??;
         Some((step.clone(), first.start_time()))
     }

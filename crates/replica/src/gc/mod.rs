@@ -194,7 +194,10 @@ impl<O: Object> Visit<'_, O> {
     /// Called whenever the object has changed.
     pub fn note_untidiness(&mut self) {
         (self.slot.listed_untidy, self.slot.listed_crowded) = (false, false);
-        self.replica.untidy.note_change(&self.slot.key, self.slot.object.garbage() == Garbage::None);
+        let Self { replica: Replica { untidy, .. }, slot, .. } = self;
+        slot.unlisted_untidy =
+            slot.unlisted_untidy || !untidy.note_change(&slot.key, slot.object.garbage() == Garbage::None);
+        debug_assert!(!(slot.unlisted_untidy && untidy.has(&slot.key)));
         if !self.has_crowd(self.slot.seen()) {
             remove_rare(&mut self.replica.crowded, &self.slot.key);
         }
@@ -204,6 +207,7 @@ impl<O: Object> Visit<'_, O> {
     fn list_if_untidy(&mut self) {
         if !self.slot.listed_untidy && self.slot.object.has_much_garbage() {
             self.slot.listed_untidy = self.replica.untidy.insert(&self.slot.key);
+            self.slot.unlisted_untidy = false;
         }
         if !self.slot.listed_crowded
             && self.replica.crowded.len() < MAX_LISTED

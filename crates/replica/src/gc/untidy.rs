@@ -51,17 +51,17 @@ impl Untidy {
         has_room
     }
 
-    /// The object has changed, by more than an edit.
-    pub(super) fn note_change(&mut self, key: &Key, is_tidy: bool) {
+    /// The object has changed, by more than an edit. Says whether it is still listed.
+    pub(super) fn note_change(&mut self, key: &Key, is_tidy: bool) -> bool {
         // Even an empty map would be searched, in memory that is cold.
         if self.keys.is_empty() {
-            return;
+            return false;
         }
         if is_tidy {
             self.keys.remove(key);
-        } else if let Some(vain_in) = self.keys.get_mut(key) {
-            *vain_in = None;
+            return false;
         }
+        self.keys.get_mut(key).map(|vain_in| *vain_in = None).is_some()
     }
 
     pub(super) fn note_look_in_vain(&mut self, key: &Key) {

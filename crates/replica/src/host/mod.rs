@@ -457,7 +457,7 @@ impl<O: Object> Host<O> {
         if is_edit { self.take_edit(at, take) } else { _ = self.stir_index(at, Stirred::Objects, take) }
     }
 
-    /// A client's or a peer's. Most leave nothing for the shard's flush to do.
+    /// A client's or a peer's, or else a poll or a report. Most leave nothing for the shard's flush to do.
     fn take_edit(&mut self, at: usize, take: impl FnOnce(&mut Shard<O>, &mut Context)) {
         let Some(Some(shard)) = self.shards.get_mut(at) else { return };
         take(shard, &mut self.cx);
@@ -551,6 +551,20 @@ impl<O: Object> Host<O> {
                 Message::Change(change) => {
                     let at = self.index_of(id).expect("other hosts' messages were skipped");
                     self.take_edit(at, |shard, cx| shard.receive_change(cx, &change, wire::change_in(piece)));
+                }
+                Message::Poll(..) | Message::Report(..) => {
+                    let at = self.index_of(id).expect("other hosts' messages were skipped");
+                    self.take_edit(at, |shard, cx| shard.receive(cx, from, message));
+                }
+                Message::Acked(lives, through)
+                    if self.shard(id).is_some_and(|it| it.replica.is_ack_needless(lives, through)) => {}
+                // Its step waits for the flush, which prefetches the objects of all steps together.
+                Message::Confirmed(..) => {
+                    let at = self.index_of(id).expect("other hosts' messages were skipped");
+                    if let Some(Some(shard)) = self.shards.get_mut(at) {
+                        shard.receive(&mut self.cx, from, message);
+                        self.stirred.extend(shard.stir(Stirred::Wholly).then_some(at));
+                    }
                 }
                 Message::Probe(lane, sent) => {
                     self.cx.outbox.send([from].into_iter(), lane, id, &Message::Probed(lane, sent));

@@ -83,7 +83,8 @@ pub struct Outbox {
 fn append(frames: &mut Vec<(NodeId, Lane, Vec<u8>)>, node: NodeId, lane: Lane, pieces: &[u8], full: usize) {
     let at = frames.iter().rposition(|frame| (frame.0, frame.1) == (node, lane));
     let at = at.filter(|at| frames[*at].2.len() + pieces.len() <= full).unwrap_or_else(|| {
-        frames.push((node, lane, Vec::with_capacity(4096)));
+        // A turn has few messages about claims, and the allocator is quickest for blocks up to 1 KiB.
+        frames.push((node, lane, Vec::with_capacity(if lane == Lane::Order { 1024 } else { 4096 })));
         frames.len() - 1
     });
     frames[at].2.extend_from_slice(pieces);

@@ -130,6 +130,7 @@ fn prefetch_for<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<O>, &'a 
         }
         if purpose == Purpose::Anything {
             slot.head.used_ids.prefetch();
+            slot.history.recent.last().map(prefetch);
         }
     }
 }

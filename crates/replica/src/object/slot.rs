@@ -168,6 +168,8 @@ pub struct Slot<O> {
     /// It is known to be among the shard's [untidy](crate::gc) objects, and among its crowded ones.
     pub listed_untidy: bool,
     pub listed_crowded: bool,
+    /// It is known not to be among the untidy ones, which spares each of its entries a search.
+    pub unlisted_untidy: bool,
 }
 
 /// An uptime in tenths of a second. There are millions of slots, and this takes a quarter of a `Duration`.
@@ -299,6 +301,7 @@ impl<O: Object> Slot<O> {
             stirred: false,
             listed_busy: false,
             listed_untidy: false,
+            unlisted_untidy: false,
             listed_crowded: false,
         })
     }

@@ -490,6 +490,11 @@ impl Replica {
         }
     }
 
+    /// Whether that could commit nothing. A coordinator needs only the first acknowledgements of an entry.
+    pub fn is_ack_needless(&self, lives: Digest, through: LogEnd) -> bool {
+        through.index <= self.group.raft().raft_log.committed && lives == self.lives.digest()
+    }
+
     /// An entry of this term has come from the leader's disk. That leader is forgotten if its seat has a new incarnation.
     fn count_acks(&mut self, cx: &mut Context) {
         self.drive_raft(cx);
