@@ -200,7 +200,7 @@ impl ObjectStore {
         borrowed_bytes: Arc<AtomicU64>,
     ) -> Result<Self, StoreError> {
         allow_a_file_for_each_shard();
-        Ok(Self { borrowed_bytes, ..Self::open_on(Arc::new(disk), options, Sizes::USUAL)? })
+        Ok(Self { borrowed_bytes, ..Self::open_on(Arc::new(disk), options, Sizes { patched_from_bytes: std::env::var("TRIAL_PATCH").map_or(16 << 10, |it| it.parse().unwrap()), ..Sizes::USUAL })? })
     }
 
     /// Opens the store that `disk` holds, or an empty one. A node goes through [`DataFolder`](crate::DataFolder).
