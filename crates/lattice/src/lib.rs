@@ -33,7 +33,7 @@ pub use items::{
 };
 pub use key::Key;
 pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Prevailing, Rejected, Submission};
-pub use prefetch::{Purpose, prefetch};
+pub use prefetch::{Purpose, prefetch, prefetch_room};
 pub use request::{EditId, EditRequest, RequestId, Writer};
 pub use spans::Span;
 pub use token::{Epoch, ItemKey, Recent, RecentEdits, Token};

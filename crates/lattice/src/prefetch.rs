@@ -23,3 +23,13 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
     branches::prefetch_read_data::<u8, 0>(start.wrapping_add(last));
 }
+
+/// The same for the room that so many more bytes would take in a buffer. It may be in another core's cache.
+#[inline(always)]
+pub fn prefetch_room(buffer: &Vec<u8>, bytes: usize) {
+    let (end, mut offset) = (buffer.capacity().min(buffer.len() + bytes), buffer.len());
+    while offset < end {
+        branches::prefetch_write_data::<u8, 0>(buffer.as_ptr().wrapping_add(offset));
+        offset += CACHE_LINE;
+    }
+}

@@ -75,6 +75,7 @@ pub use request::{
 };
 
 pub use replica::node_of;
+pub use shard::plain_edit::HeldAnswer;
 pub use shard::readable::Readable;
 pub use wire::{
     Fact, LoggedEdits, describe_batch, describe_frame, edits_of_batch, facts_of_batch, is_message_name,
@@ -92,4 +93,10 @@ fn remove_rare<T: Ord>(set: &mut std::collections::BTreeSet<T>, member: &T) {
     if !set.is_empty() {
         set.remove(member);
     }
+}
+pub use host::prefetch::Stage;
+pub static TRIAL: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(u32::MAX);
+#[inline]
+pub fn trial(bit: u32) -> bool {
+    TRIAL.load(std::sync::atomic::Ordering::Relaxed) & bit != 0
 }

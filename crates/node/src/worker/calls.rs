@@ -47,14 +47,15 @@ enum Packed {
 
 #[derive(Default)]
 pub struct Calls {
-    calls: VecDeque<(Label, Packed)>,
+    /// None once it has been taken.
+    calls: VecDeque<(Label, Option<Packed>)>,
     edits: Vec<Action>,
     tokens: String,
 }
 
 impl Calls {
     pub fn of_one(label: Label, call: Call) -> Self {
-        Self { calls: [(label, Packed::Opened(Box::new(call)))].into(), ..Self::default() }
+        Self { calls: [(label, Some(Packed::Opened(Box::new(call))))].into(), ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -99,7 +100,7 @@ impl Calls {
         if self.calls.is_empty() {
             self.calls.reserve_exact(expected);
         }
-        self.calls.push_back((label, packed));
+        self.calls.push_back((label, Some(packed)));
     }
 
     pub fn retain(&mut self, mut keeps: impl FnMut(Label) -> bool) {
@@ -118,21 +119,30 @@ impl Calls {
         prefetch(&self.tokens.as_bytes()[..self.tokens.len().min(START_BYTES)]);
     }
 
-    pub fn upcoming(&self) -> impl Iterator<Item = (ShardId, &Key, &Action)> {
+    /// A call that has not been taken.
+    #[inline]
+    pub fn peek(&self, at: usize) -> (&Label, &Key, &Action) {
         static READ: Action = Action::Read;
-        self.calls.iter().map(|(label, packed)| match packed {
-            Packed::Opened(call) => (label.shard, &call.key, &call.action),
+        let (label, packed) = &self.calls[at];
+        match packed.as_ref().expect("it has not been taken") {
+            Packed::Opened(call) => (label, &call.key, &call.action),
             Packed::Sealed { key, edit, .. } => {
-                (label.shard, key, edit.map_or(&READ, |at| &self.edits[usize::from(at)]))
+                (label, key, edit.map_or(&READ, |at| &self.edits[usize::from(at)]))
             }
-        })
+        }
     }
 
-    /// The next call. If the text of a token comes with it, its session is empty until that is opened.
+    /// Forgets so many calls, which have been taken.
+    pub fn drop_front(&mut self, count: usize) {
+        debug_assert!(self.calls.range(..count).all(|(_, packed)| packed.is_none()));
+        self.calls.drain(..count);
+    }
+
+    /// The others keep their places. If the text of a token comes with it, its session is empty until that is opened.
     #[inline]
-    pub fn pop(&mut self) -> Option<(Tagged, Option<&str>)> {
-        let (Label { tag, shard, list }, packed) = self.calls.pop_front()?;
-        Some(match packed {
+    pub fn take(&mut self, at: usize) -> (Tagged, Option<&str>) {
+        let (Label { tag, shard, list }, ref mut packed) = self.calls[at];
+        match packed.take().expect("it is taken once") {
             Packed::Opened(call) => (Tagged { tag, shard, list, call: *call }, None),
             Packed::Sealed { key, token, edit, parts } => {
                 let take = |at| std::mem::replace(&mut self.edits[usize::from(at)], Action::Read);
@@ -143,7 +153,7 @@ impl Calls {
                     Some(&self.tokens[token.start as usize..token.end as usize]),
                 )
             }
-        })
+        }
     }
 }
 
@@ -165,10 +175,11 @@ fn the_calls_that_are_kept_come_out_in_order_with_their_own_tokens_and_edits() {
     }
     calls.retain(|label| label.list % 7 != 1);
     for tag in (0..40).filter(|tag| tag % 7 != 1) {
-        assert_eq!(format!("{:?}", calls.upcoming().next().unwrap().2), format!("{:?}", action(tag)));
-        let (next, sealed) = calls.pop().unwrap();
+        assert_eq!(format!("{:?}", calls.peek(0).2), format!("{:?}", action(tag)));
+        let (next, sealed) = calls.take(0);
         assert_eq!((next.tag, sealed), (tag, token(tag).as_deref()));
         assert_eq!(format!("{:?}", next.call.action), format!("{:?}", action(tag)));
+        calls.drop_front(1);
     }
     assert!(calls.is_empty());
 }

@@ -23,7 +23,7 @@ impl Inboxes {
             let inbox = &self.all()[index];
             if let Some(mut worker) = inbox.worker.get().and_then(|worker| worker.try_lock()) {
                 worker.release(batch);
-                if is_small(&worker.output) {
+                if is_small(&worker.output, worker.held.bytes()) {
                     helped.push(worker);
                     continue;
                 }
@@ -42,8 +42,8 @@ impl Inboxes {
     }
 }
 
-fn is_small(output: &Output) -> bool {
+fn is_small(output: &Output, held_bytes: usize) -> bool {
     let frames = output.frames.iter().map(|(.., frame)| frame.len());
     let answers = output.answers.iter().map(|(_, answer)| BYTES_AN_ANSWER + bytes_of(answer));
-    frames.chain(answers).sum::<usize>() <= MOST_BYTES
+    held_bytes + frames.chain(answers).sum::<usize>() <= MOST_BYTES
 }

@@ -11,7 +11,9 @@ mod calls;
 mod crew;
 mod doze;
 mod errand;
+mod held;
 mod inbox;
+mod intake;
 mod lanes;
 mod pace;
 mod pass_on;
@@ -21,6 +23,7 @@ mod report;
 mod requests;
 mod sender;
 mod sessions;
+mod short_edit;
 mod short_read;
 mod stand_in;
 mod strangers;
@@ -104,6 +107,7 @@ pub struct Worker {
     shedding: ByClass<Shedding>,
     loads: Loads<(ShardId, Key), Pending>,
     tickets: Tickets,
+    held: held::Held<short_edit::Editor>,
     sessions: sessions::Sessions,
     replies: Replies,
     waiting: Waiting,
@@ -149,6 +153,7 @@ impl Worker {
             loads: Loads::new(),
             sessions: Default::default(),
             tickets: Tickets::new(),
+            held: Default::default(),
             replies: Replies::default(),
             waiting: Waiting::default(),
             parcels: BTreeMap::new(),
@@ -166,6 +171,14 @@ impl Worker {
         let node = self.node.clone();
         let (index, inbox) = (self.index, &node.inboxes.all()[self.index]);
         let mut patience = Duration::ZERO;
+        if index == 0 && let Ok(masks) = std::env::var("TRIAL") {
+            let masks: Vec<u32> = masks.split(',').map(|it| it.parse().unwrap()).collect();
+            std::thread::spawn(move || loop {
+                let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+                trellis_replica::TRIAL.store(masks[(now / 170_000) as usize % masks.len()], std::sync::atomic::Ordering::Relaxed);
+                std::thread::sleep(Duration::from_micros(170_000 - now % 170_000));
+            });
+        }
         self.host.set_clock(node.clock());
         self.look();
         let worker = inbox.worker.get_or_init(|| Mutex::new(self));
@@ -232,8 +245,7 @@ impl Worker {
                 self.shedding.iter_mut().for_each(Shedding::queue_ran_empty);
                 return;
             }
-            self.host.prefetch(self.intake.iter().flat_map(|(.., calls)| calls.upcoming()));
-            self.admit_prefetched();
+            self.admit_window();
             self.now = uptime();
             if self.now >= until {
                 // What makes households wait then is not a queue of their own, and shedding them would not shorten it.
@@ -243,19 +255,6 @@ impl Worker {
                 return;
             }
         }
-    }
-
-    fn admit_prefetched(&mut self) {
-        let mut intake = std::mem::take(&mut self.intake);
-        for _ in 0..PREFETCHED {
-            let Some((reply, arrived, calls)) = intake.front_mut() else { break };
-            let (request, sealed) = calls.pop().expect("no batch is empty");
-            self.admit(*reply, *arrived, request, sealed);
-            if calls.is_empty() {
-                intake.pop_front();
-            }
-        }
-        self.intake = intake;
     }
 
     /// Most batches are too small to be worth prefetching alone.
@@ -302,6 +301,7 @@ impl Worker {
             self.take_answer(ticket, answer);
         }
         self.output = output;
+        self.release_held();
         self.send_parcels();
     }
 
@@ -309,6 +309,7 @@ impl Worker {
         if self.now >= self.next_expiry && self.owes_answers() {
             self.next_expiry = self.now + EXPIRE_EVERY;
             self.tickets.shrink();
+            self.expire_held();
             self.shedding.iter_mut().for_each(Shedding::shrink);
             self.expire_requests();
             self.recall_from_the_lost();
@@ -321,7 +322,7 @@ impl Worker {
     }
 
     fn owes_answers(&self) -> bool {
-        !self.tickets.is_empty() || !self.loads.is_empty()
+        !self.tickets.is_empty() || !self.held.is_empty() || !self.loads.is_empty()
     }
 
     /// How long the worker may sleep if nothing arrives.

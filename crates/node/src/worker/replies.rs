@@ -95,6 +95,9 @@ impl Replies {
         }
         let result = render(&mut reply.responses);
         reply.owed -= 1;
+        if reply.owed > 0 && trellis_replica::trial(16) {
+            trellis_lattice::prefetch_room(&reply.responses, ANSWER_BYTES);
+        }
         if !std::mem::replace(&mut reply.is_listed, true) {
             self.written.push(id);
         }

@@ -45,14 +45,23 @@ impl Waits {
     ];
 
     pub fn observe(&mut self, action: &Action, wait: Duration) {
-        let histogram = &mut self.0[match action {
-            Action::Edit { .. } => 0,
+        let kind = match action {
+            Action::Edit { .. } => return self.observe_edit(wait),
             Action::Read => 1,
             Action::Order { .. } => 2,
             Action::OrderedRead => 3,
             Action::Outcome { .. } => 4,
             Action::Names(_) | Action::Feed(_) | Action::FeedSince(..) => return,
-        }];
+        };
+        self.count(kind, wait);
+    }
+
+    pub fn observe_edit(&mut self, wait: Duration) {
+        self.count(0, wait);
+    }
+
+    fn count(&mut self, kind: usize, wait: Duration) {
+        let histogram = &mut self.0[kind];
         let micros = wait.as_micros() as u64;
         histogram.counts[Self::BOUNDS_MICROS.iter().take_while(|&&bound| bound < micros).count()] += 1;
         histogram.sum_micros += micros;

@@ -61,6 +61,9 @@ impl Worker {
             Ok(wait) => wait,
             Err(reason) => return self.write_error(reply, request.tag, &reason.into()),
         };
+        if trellis_replica::trial(1) && self.edit_now(reply, arrived, &mut request, sealed.is_some()).is_some() {
+            return;
+        }
         let (Tagged { tag, shard, list, call }, with) = (request, Holder::Host);
         let is_seated = self.seated[shard.0 as usize];
         let sealed = sealed.filter(|_| is_seated).map(Box::from);
@@ -132,7 +135,7 @@ impl Worker {
         self.shedding[class_of(account)].judge_wait(account.flow(*list), is_favoured, waited, self.now)
     }
 
-    /// Whatever passes must end in [`Self::finish`] or [`Self::wait_for_change`].
+    /// Whatever passes must end in [`Self::leave_place`].
     fn take_place(
         &mut self,
         reply: ReplyId,
@@ -409,10 +412,15 @@ impl Worker {
     }
 
     pub(super) fn finish(&mut self, pending: &Pending) {
-        let account = self.replies.account(pending.reply);
-        let (flow, waited) = (account.flow(pending.list), self.now.saturating_sub(pending.arrived));
-        self.shedding[class_of(account)].leave(flow, pending.awaits, waited, self.now);
+        self.leave_place(pending.reply, pending.list, pending.awaits, pending.arrived);
         self.observe_wait(&pending.call, pending.arrived);
+    }
+
+    /// Says how long the request has waited.
+    pub(super) fn leave_place(&mut self, reply: ReplyId, list: u64, awaits: Awaits, arrived: Duration) -> Duration {
+        let (account, waited) = (self.replies.account(reply), self.now.saturating_sub(arrived));
+        self.shedding[class_of(account)].leave(account.flow(list), awaits, waited, self.now);
+        waited
     }
 
     pub(super) fn observe_wait(&mut self, call: &Call, arrived: Duration) {
@@ -421,14 +429,14 @@ impl Worker {
         }
     }
 
-    fn write_error(&mut self, reply: ReplyId, tag: u64, error: &Error) {
+    pub(super) fn write_error(&mut self, reply: ReplyId, tag: u64, error: &Error) {
         self.node.errors.count(error);
         self.replies.write(reply, |out| render::error(out, tag, error));
     }
 }
 
 /// A batch of short edits takes no more memory than they would one by one, which needs no headroom.
-fn is_long_edit(bytes: usize, parts: usize, class: usize) -> bool {
+pub(super) fn is_long_edit(bytes: usize, parts: usize, class: usize) -> bool {
     const SHORT_PART_BYTES: usize = 64;
     bytes >= LONG_EDIT_BYTES[class].max(parts * SHORT_PART_BYTES)
 }

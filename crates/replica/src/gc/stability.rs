@@ -135,6 +135,12 @@ impl Stability {
         self.before_absence.as_ref().unwrap_or(&self.passed.seen)
     }
 
+    /// For [`Self::everywhere`], which would have to wait for a field to say where it is.
+    pub fn prefetch_everywhere(&self) {
+        trellis_lattice::prefetch(&self.before_absence);
+        trellis_lattice::prefetch(&self.passed.seen);
+    }
+
     pub fn given_up(&self) -> Seats {
         self.given_up
     }

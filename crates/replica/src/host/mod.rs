@@ -411,7 +411,37 @@ impl<O: Object> Host<O> {
         self.shards.get_mut(at)?.as_mut()?.readable_now(&mut self.cx, key, bytes)
     }
 
+    /// Takes an edit of an object in memory, if nothing but the log could hold it up. If not, it changes nothing.
+    #[inline]
+    pub fn edit_now(
+        &mut self,
+        id: ShardId,
+        key: &Key,
+        session: &mut crate::Token,
+        request: &crate::EditRequest,
+    ) -> Option<crate::HeldAnswer> {
+        let at = self.index_of(id)?;
+        if crate::trial(16) {
+            self.cx.outbox.prefetch_room();
+        }
+        let held = self.shards.get_mut(at)?.as_mut()?.edit_now(&mut self.cx, key, session, request)?;
+        self.take_edit(at, |_, _| ());
+        Some(held)
+    }
+
+    /// This batch and all before it are known to be on disk.
+    pub fn last_synced(&self) -> BatchId {
+        self.cx.outbox.last_synced()
+    }
+
     fn take_request(&mut self, mut request: Request, may_overfill: bool) {
+        if let Request { ticket, shard, key, session, action: Action::Edit(edit) } = &mut request
+            && crate::trial(1)
+            && let Some(crate::HeldAnswer { answer, until }) = self.edit_now(*shard, key, session, edit)
+        {
+            let deadline = self.cx.now() + context::REQUEST_LIFE;
+            return self.cx.outbox.answer_after(until, deadline, *ticket, answer);
+        }
         // A reader of the feed asks every shard all the time, and must not keep the quiet ones awake.
         match request.action {
             Action::Feed(from) => return self.take_feed_request(request.ticket, *from, Duration::ZERO),
@@ -560,6 +590,14 @@ impl<O: Object> Host<O> {
         prefetch_inputs(requests.take(PREFETCHED).filter_map(|(id, key, action)| {
             Some(Needs { shard: self.shard(id)?, key: Some(key), input: Input::of_request(action) })
         }));
+    }
+
+    /// Asks for one step of the memory that a request will need. It reads only what the stages before have asked for.
+    #[inline]
+    pub fn prefetch_stage(&self, stage: crate::Stage, id: ShardId, key: &Key, action: &Action) {
+        if let Some(shard) = self.shard(id) {
+            shard.prefetch_stage(stage, key, Input::of_request(action));
+        }
     }
 
     /// This batch and all before it are on disk.

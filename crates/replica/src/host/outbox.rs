@@ -213,6 +213,12 @@ impl Outbox {
         gated.bytes += pieces.len();
     }
 
+    /// For the next change of this node's own.
+    pub fn prefetch_room(&self) {
+        let frames = self.live.frames.iter().rev().take(4).map(|(.., frame)| frame);
+        frames.chain([&self.batch]).for_each(|it| trellis_lattice::prefetch_room(it, crate::replication::resend::USUAL_CHANGE_BYTES));
+    }
+
     /// When the live changes that have gathered are due to leave.
     pub fn live_due(&self) -> Option<Duration> {
         (self.live.bytes > 0).then_some(self.next_live)
@@ -264,6 +270,10 @@ impl Outbox {
     pub fn synced(&mut self, batch: BatchId) {
         assert!(batch <= self.sealed, "invariant: a batch is on disk only after it was handed to the log");
         self.synced = self.synced.max(batch);
+    }
+
+    pub fn last_synced(&self) -> BatchId {
+        self.synced
     }
 
     pub fn is_synced(&self, batch: BatchId) -> bool {

@@ -13,6 +13,7 @@ use trellis_lattice::{Key, Object, Purpose, prefetch};
 
 use crate::Action;
 use crate::message::Message;
+use crate::object::slot::Slot;
 use crate::object::slots::Slots;
 use crate::shard::Shard;
 
@@ -86,19 +87,7 @@ pub fn prefetch_inputs<'a, O: Object>(inputs: impl Iterator<Item = Needs<'a, O>>
         needs.shard.prefetch_fields(needs.input);
         batch.push(needs);
     }
-    for Needs { shard: Shard { replica, .. }, input, .. } in &batch {
-        if matches!(input, Input::Edit | Input::Change | Input::Progress | Input::Note | Input::Other) {
-            replica.streams.prefetch();
-        }
-        match input {
-            Input::Read => replica.stability.everywhere().prefetch(),
-            Input::Edit => replica.sent.prefetch(),
-            _ => {}
-        }
-        if matches!(input, Input::Progress | Input::Other) {
-            prefetch(&replica.sources.known[..]);
-        }
-    }
+    batch.iter().for_each(|it| it.shard.prefetch_blocks(it.input));
     prefetch_for(batch.iter().filter_map(|it| Some((&it.shard.cache.slots, it.key?, it.input.purpose()))));
     for Needs { shard: Shard { replica, .. }, input, .. } in &batch {
         if matches!(input, Input::Raft | Input::Other) {
@@ -119,28 +108,82 @@ fn prefetch_for<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<O>, &'a 
     for &(slots, hash, purpose) in &places {
         found.extend(slots.likely(hash).inspect(|slot| prefetch(*slot)).map(|slot| (slot, purpose)));
     }
-    for &(slot, purpose) in &found {
-        if purpose == Purpose::View && slot.rendered.prefetch() {
-            slot.seen().prefetch();
-            continue;
-        }
-        slot.object.prefetch(purpose);
-        if purpose != Purpose::View {
-            slot.busy.as_deref().map(prefetch);
-        }
-        if purpose == Purpose::Anything {
-            slot.head.used_ids.prefetch();
+    found.iter().for_each(|&(slot, purpose)| prefetch_contents(slot, purpose));
+}
+
+#[inline]
+fn prefetch_contents<O: Object>(slot: &Slot<O>, purpose: Purpose) {
+    if purpose == Purpose::View && slot.rendered.prefetch() {
+        return slot.seen().prefetch();
+    }
+    slot.object.prefetch(purpose);
+    if purpose != Purpose::View {
+        slot.busy.as_deref().map(prefetch);
+    }
+    if purpose == Purpose::Anything {
+        slot.head.used_ids.prefetch();
+    }
+}
+
+/// The steps from a shard to the contents of an object.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    Shard,
+    Place,
+    Slot,
+    Contents,
+}
+
+impl<O: Object> Shard<O> {
+    #[inline]
+    pub(super) fn prefetch_stage(&self, stage: Stage, key: &Key, input: Input) {
+        let slots = &self.cache.slots;
+        let slot = || slots.likely(slots.hash(key));
+        match stage {
+            Stage::Shard => self.prefetch_fields(input),
+            Stage::Place => {
+                slots.prefetch_place(key);
+                self.prefetch_blocks(input);
+            }
+            Stage::Slot => {
+                slot().map(prefetch);
+                if input == Input::Edit && crate::trial(16) {
+                    self.replica.sent.prefetch_room();
+                }
+            }
+            Stage::Contents => _ = slot().map(|slot| prefetch_contents(slot, input.purpose())),
         }
     }
 }
 
 impl<O> Shard<O> {
+    /// Those that its fields point to.
+    #[inline]
+    fn prefetch_blocks(&self, input: Input) {
+        let replica = &self.replica;
+        if matches!(input, Input::Edit | Input::Change | Input::Progress | Input::Note | Input::Other) {
+            replica.streams.prefetch();
+        }
+        match input {
+            Input::Read => replica.stability.everywhere().prefetch(),
+            Input::Edit => replica.sent.prefetch(),
+            _ => {}
+        }
+        if matches!(input, Input::Progress | Input::Other) {
+            prefetch(&replica.sources.known[..]);
+        }
+    }
+
     fn prefetch_fields(&self, input: Input) {
         let replica = &self.replica;
         match input {
             Input::Other => return prefetch(self),
             Input::Read => {
                 self.prefetch_for_read();
+                if crate::trial(64) {
+                    replica.losses.prefetch();
+                    return replica.stability.prefetch_everywhere();
+                }
                 return prefetch(replica.stability.everywhere());
             }
             Input::Note => {
@@ -155,6 +198,9 @@ impl<O> Shard<O> {
             Input::Edit => {
                 prefetch(&replica.streams);
                 prefetch(&replica.sent);
+                if crate::trial(64) {
+                    replica.stability.prefetch_everywhere();
+                }
             }
             Input::Progress => {
                 prefetch(&replica.streams);

@@ -98,6 +98,11 @@ impl<O: Object> Slot<O> {
         self.old_ids.is_thin() && self.lacks_ids_from(replica, earliest_id_of_change(change.payload))
     }
 
+    #[inline]
+    pub fn lacks_ids_for_edit(&self, replica: &Replica, request: &crate::EditRequest) -> bool {
+        self.old_ids.is_thin() && self.lacks_ids_from(replica, request.earliest_id())
+    }
+
     fn lacks_ids_from(&self, replica: &Replica, earliest: Option<u64>) -> bool {
         self.old_ids.is_being_read()
             || earliest.is_some_and(|millis| millis < self.old_ids.boundary)

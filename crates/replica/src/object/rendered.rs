@@ -8,13 +8,17 @@ use trellis_lattice::{Key, prefetch};
 use crate::View;
 use crate::host::context::Context;
 
-/// The bytes are the caller's own, and count as cached.
+/// Room is made in such steps, so that the view of a list that has gained an item often still fits.
+const ROOM_STEP: usize = 64;
+
+/// The bytes are the caller's own. Their room counts as cached, and outlasts a change, since a read will soon follow.
 #[derive(Default)]
 pub struct Rendered {
-    /// Empty if nothing is kept.
-    bytes: Box<[u8]>,
+    room: Box<[u8]>,
+    /// Zero if nothing is kept.
+    len: u16,
     /// Of the view that they were made from.
-    view_bytes: u32,
+    view_bytes: u16,
     /// At the last read, every replica had all of the object's edits. A token then needs no names from its rows.
     pub has_spread: bool,
 }
@@ -23,30 +27,45 @@ impl Rendered {
     /// With the length of the view.
     #[inline]
     pub fn get(&self) -> Option<(&[u8], usize)> {
-        (!self.bytes.is_empty()).then_some((&self.bytes, self.view_bytes as usize))
+        (self.len > 0).then(|| (&self.room[..self.len.into()], self.view_bytes.into()))
     }
 
-    /// Does nothing while the cache is too full.
+    /// Takes no more room while the cache is too full.
     pub fn keep(&mut self, cx: &mut Context, bytes: &[u8], view_bytes: usize) {
-        self.forget(cx);
-        if let Ok(view_bytes) = view_bytes.try_into()
-            && !cx.is_full_for_clients()
+        if !(bytes.len()..=2 * bytes.len() + ROOM_STEP).contains(&self.room.len()) {
+            self.free(cx);
+            if !cx.is_full_for_clients() {
+                self.room = vec![0; if crate::trial(32) { bytes.len().next_multiple_of(ROOM_STEP) } else { bytes.len() }].into();
+                cx.cached_bytes += self.room.len();
+            }
+        }
+        if let (Some(room), Ok(len), Ok(view_bytes)) =
+            (self.room.get_mut(..bytes.len()), bytes.len().try_into(), view_bytes.try_into())
         {
-            cx.cached_bytes += bytes.len();
-            (self.bytes, self.view_bytes) = (bytes.into(), view_bytes);
+            room.copy_from_slice(bytes);
+            (self.len, self.view_bytes) = (len, view_bytes);
         }
     }
 
+    /// The object has changed. If no read has come since it last did, the room is not worth keeping.
     #[inline]
     pub fn forget(&mut self, cx: &mut Context) {
-        cx.cached_bytes -= std::mem::take(self).bytes.len();
+        if self.len == 0 || !crate::trial(32) {
+            self.free(cx);
+        }
+        (self.len, self.has_spread) = (0, false);
+    }
+
+    #[inline]
+    pub fn free(&mut self, cx: &mut Context) {
+        cx.cached_bytes -= std::mem::take(self).room.len();
     }
 
     /// Says whether a read is likely to need none of the object's rows.
     #[inline]
     pub fn prefetch(&self) -> bool {
-        prefetch(&self.bytes[..]);
-        self.has_spread && !self.bytes.is_empty()
+        prefetch(&self.room[..]);
+        self.has_spread && self.len > 0
     }
 }
 

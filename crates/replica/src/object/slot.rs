@@ -348,7 +348,7 @@ impl<O: Object> Slot<O> {
 
     /// With no bytes, it has left the cache. Every change ends here, so this is also where its rendered view is dropped.
     pub fn count_as(&mut self, cx: &mut Context, shard: ShardId, bytes: usize) {
-        self.rendered.forget(cx);
+        if bytes == 0 { self.rendered.free(cx) } else { self.rendered.forget(cx) }
         if cfg!(debug_assertions) {
             cx.last_views.forget(&self.key);
         }

@@ -80,7 +80,7 @@ impl<O> Slots<O> {
         self.with_hash(hash).next().map(|(_, slot)| slot)
     }
 
-    fn hash(&self, key: &Key) -> KeyHash {
+    pub fn hash(&self, key: &Key) -> KeyHash {
         KeyHash(self.hasher.hash_one(key.as_bytes()))
     }
 

@@ -10,7 +10,7 @@ use super::stream::Change;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::recovery::gate::{Event, Need, Passage};
-use crate::{Answer, EditRequest, Refusal, wire};
+use crate::{Answer, EditRequest, Refusal, Token, wire};
 
 /// How long an edit waits for an object that this disk lacks. With a tick and a sync, that stays within a second.
 const OBJECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -81,25 +81,34 @@ impl<O: Object> Visit<'_, O> {
             }
             Passage::Wait => return self.refuse(&caller, Refusal::Overloaded),
         }
-        self.extend_token(&mut caller.token);
+        match self.answer_to_edit(&mut caller.token, &edit, &blind) {
+            Some(answer) => self.answer(&caller, answer),
+            None if self.awaits_first_copy(&caller) => self.slot.busy().edits.push((caller, edit)),
+            None => self.answer(&caller, Answer::Unknown),
+        }
+    }
+
+    /// For an edit that has passed the gate. An answer with a token takes `session`. None if the edit is a repeat, and the
+    /// object lacks its first copy.
+    #[inline]
+    pub fn answer_to_edit(
+        &mut self,
+        session: &mut Token,
+        edit: &EditRequest,
+        blind: &BlindSpots,
+    ) -> Option<Answer> {
+        self.extend_token(session);
         let before = self.slot.seen().get(self.replica.origin);
-        let answer = match self.take_edit(&caller, &edit, &blind) {
+        Some(match self.take_edit(session, edit, blind) {
             Ok(accepted) => {
-                let (token, made) = (std::mem::take(&mut caller.token), self.made_since(before, &blind));
-                Answer::Edited { token: self.token_of_edit(token, &edit, accepted, made) }
+                self.note_edit_in(session, edit, accepted, self.made_since(before, blind));
+                Answer::Edited { token: std::mem::take(session) }
             }
             Err(Rejected::StaleToken) => {
-                Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token), &edit, &blind) }
+                Answer::Stale { token: self.fresh_token(std::mem::take(session), edit, blind) }
             }
-            Err(Rejected::LacksFirstCopy) if self.awaits_first_copy(&caller) => {
-                return self.slot.busy().edits.push((caller, edit));
-            }
-            Err(rejected) => match self.refusal_of(&edit, rejected) {
-                Some(refusal) => return self.refuse(&caller, refusal),
-                None => Answer::Unknown,
-            },
-        };
-        self.answer(&caller, answer);
+            Err(rejected) => Answer::Refused(self.refusal_of(edit, rejected)?),
+        })
     }
 
     /// A repeat can overtake its first copy, which is then on its way or at a peer in reach.
@@ -121,7 +130,7 @@ impl<O: Object> Visit<'_, O> {
         (span.last > before).then(|| if may_hide_any { Span::of(span.last_dot()) } else { span })
     }
 
-    fn may_take_edit(&mut self) -> Result<(), Refusal> {
+    pub fn may_take_edit(&mut self) -> Result<(), Refusal> {
         self.check_room()?;
         if self.slot.is_long() && self.cx.long.refuses(&self.slot.key, self.cx.clock.uptime) {
             return Err(Refusal::ListMemory);
@@ -143,14 +152,14 @@ impl<O: Object> Visit<'_, O> {
 
     fn take_edit(
         &mut self,
-        caller: &Caller,
+        session: &Token,
         request: &EditRequest,
         blind: &BlindSpots,
     ) -> Result<Accepted, Rejected> {
         let BlindSpots { ref hidden, lacks_object, may_be_old, .. } = *blind;
         let unsalvaged =
             Vec::from_iter(blind.unsalvaged.iter().filter_map(|(_, payload)| id_of_change(payload)));
-        let token = request.sight(&caller.token);
+        let token = request.sight(session);
         let token = token
             .as_for_an_old_disk(|dot| self.has_lost_spread(dot, blind))
             .map_or(token, std::borrow::Cow::Owned);
@@ -287,11 +296,9 @@ mod tests {
     use super::*;
     use crate::disk::record::Record;
     use crate::rig::{ME, Rig, change_that_adds, edits, key};
-    use crate::{Frontier, RequestId, Tenant, Ticket};
+    use crate::{Frontier, RequestId, Tenant};
 
     fn add(rig: &mut Rig, id: u64) -> Result<(), Refusal> {
-        let caller =
-            Caller { ticket: Ticket(id), token: Default::default(), arrived: rig.cx.now(), view_bytes: 0 };
         let edit = list::Edit::Add { item: "milk", quantity: 1 }.encode();
         let request = EditRequest {
             edit,
@@ -299,7 +306,7 @@ mod tests {
             ..Default::default()
         };
         rig.visit().may_take_edit()?;
-        rig.visit().take_edit(&caller, &request, &BlindSpots::default()).unwrap();
+        rig.visit().take_edit(&Token::default(), &request, &BlindSpots::default()).unwrap();
         Ok(())
     }
 

@@ -14,6 +14,8 @@ use crate::message::Message;
 use crate::replica::Replica;
 
 pub const KEEP_FOR: Duration = Duration::from_secs(15);
+/// With room for any offset in a line of cache.
+pub const USUAL_CHANGE_BYTES: usize = 160;
 const CHUNK_CHANGES: u64 = 64;
 /// A chunk is sent, and forgotten, as one.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -35,6 +37,11 @@ struct Chunk {
 impl Sent {
     pub fn prefetch(&self) {
         self.0.back().map(trellis_lattice::prefetch);
+    }
+
+    /// After [`Self::prefetch`].
+    pub fn prefetch_room(&self) {
+        self.0.back().inspect(|chunk| trellis_lattice::prefetch_room(&chunk.pieces, USUAL_CHANGE_BYTES));
     }
 
     /// Keeps the next change, as a piece of a frame. That memory is cold, so nothing reads it back.

@@ -80,27 +80,27 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    pub(super) fn token_of_edit(
+    /// Makes it the token of the edit's answer.
+    pub(super) fn note_edit_in(
         &mut self,
-        mut token: Token,
+        token: &mut Token,
         request: &EditRequest,
         accepted: Accepted,
         made: Option<Span>,
-    ) -> Token {
+    ) {
         if let Some(answered) = &request.answered {
             token.let_go_of_copies(answered);
-            self.shorten(&mut token);
+            self.shorten(token);
         }
         let (mut frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
         if self.slot.object.has_skipped_retirement(&token.frontier.seen) {
             // A later retirement would take the lost one's place, and the session would never be told.
             frontier.seen.retain(|dot| dot.is_edit());
         }
-        self.note_epoch(&mut token, &frontier);
+        self.note_epoch(token, &frontier);
         token.note_edit(accepted, made, &frontier, clock, || self.unreplicated_edits());
         token.forget_unnamed(self.replica.stability.everywhere());
-        self.note_spread(&mut token);
-        token
+        self.note_spread(token);
     }
 
     pub(super) fn fresh_token(

@@ -6,7 +6,7 @@
 use trellis_format::FORMAT_6;
 use trellis_lattice::{Key, Object, Point};
 
-use super::{Shard, Stirred};
+use super::Shard;
 use crate::host::context::Context;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -40,9 +40,7 @@ impl<O: Object> Shard<O> {
 
     #[inline]
     fn readable<'a>(&'a mut self, cx: &'a mut Context, key: &Key) -> Option<Readable<'a, O>> {
-        self.assert_flag();
-        // Any message from a peer resets the flag until the flush, and a busy shard has one in most turns.
-        let is_clear = self.is_clear || self.stirred != Stirred::No && self.replica.is_clear();
+        let is_clear = self.is_clear_now();
         let slot = self.cache.slots.get_mut(key).filter(|_| is_clear)?;
         debug_assert!(!slot.changed, "invariant: a visit that changes an object is finished");
         (!slot.is_long() && !slot.old_ids.is_being_read()).then_some(Readable(Visit {
