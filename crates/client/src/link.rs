@@ -77,6 +77,8 @@ pub(crate) enum State {
 pub(crate) struct Link {
     pub member: Arc<Member>,
     pub health: Health,
+    /// The round trip of an earlier connection.
+    former_round_trip: Option<Duration>,
     pub ramp: Ramp,
     /// How many milliseconds the node's clock is ahead of ours, as of its last ping.
     pub clock_lead: Option<i64>,
@@ -108,6 +110,7 @@ impl Link {
         Self {
             member: Arc::new(member),
             health,
+            former_round_trip: None,
             ramp,
             clock_lead: None,
             stream: None,
@@ -122,6 +125,11 @@ impl Link {
             untroubled_dial: 1,
             task: None,
         }
+    }
+
+    /// The last round trip that is known, though the node may be down by now.
+    pub fn distance(&self) -> Option<Duration> {
+        self.health.round_trip().or(self.former_round_trip)
     }
 
     pub fn state(&self) -> State {
@@ -190,7 +198,7 @@ impl Link {
         self.dial += 1;
         (self.stream, self.is_outdated) = (None, false);
         self.outbox.clear();
-        self.health = Health::default();
+        (self.former_round_trip, self.health) = (self.distance(), Health::default());
     }
 
     pub fn note_long_answer(&mut self, now: Instant) {

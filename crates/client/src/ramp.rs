@@ -3,7 +3,7 @@
 //! A node that has just come back has nothing in memory and much to catch up on. If all its clients returned at once
 //! it would shed them, and hold up every claim that it witnesses. So its lists wait until it has caught up, and then
 //! return a few at a time.
-//! Lists leave in the same way if a node is too busy while the other replicas are not.
+//! Lists leave in the same way if a node is too busy, or its disk stalls, while the other replicas have room.
 
 use std::mem::take;
 use std::time::Duration;
@@ -25,6 +25,10 @@ const BUSY_FOR: Duration = Duration::from_secs(3);
 /// A node whose disk hangs still answers pings. So many failed edits in a row tell on it.
 const MAX_FAILED_EDITS: u32 = 3;
 const SHUN_FOR: Duration = Duration::from_secs(5);
+/// A disk that only crawls fails few edits in a row, but leaves most waiting for this long.
+pub(crate) const SLOW_EDIT: Duration = Duration::from_secs(1);
+/// What is left after each look that finds it so.
+const AFTER_STALL: f64 = 0.7;
 
 /// The share of a node's lists that are sent to it while another replica could take them.
 pub(crate) struct Ramp {
@@ -36,6 +40,8 @@ pub(crate) struct Ramp {
     slow_reads: u32,
     busy_for: Duration,
     failed_edits: u32,
+    /// Since the last look for a stall.
+    answered_edits: u32,
     shunned_for: Duration,
 }
 
@@ -50,6 +56,7 @@ impl Default for Ramp {
             slow_reads,
             busy_for,
             failed_edits: 0,
+            answered_edits: 0,
             shunned_for,
         }
     }
@@ -84,9 +91,23 @@ impl Ramp {
 
     pub fn note_edit(&mut self, has_failed: bool) {
         self.failed_edits = if has_failed { self.failed_edits.saturating_add(1) } else { 0 };
+        self.answered_edits = self.answered_edits.saturating_add((!has_failed).into());
         if self.failed_edits >= MAX_FAILED_EDITS {
             (self.share, self.shunned_for) = (0.0, SHUN_FOR);
         }
+    }
+
+    /// So many edits have waited for [`SLOW_EDIT`]. Says whether that is the node's fault: a few may wait for their own reasons.
+    pub fn look_for_stall(&mut self, slow_edits: u32) -> bool {
+        let is_stalled = slow_edits > take(&mut self.answered_edits) && slow_edits >= MAX_FAILED_EDITS;
+        if is_stalled {
+            self.note_busy();
+        }
+        is_stalled
+    }
+
+    pub fn leave_stall(&mut self) {
+        self.share *= AFTER_STALL;
     }
 
     pub fn tick(&mut self, is_down: bool) {

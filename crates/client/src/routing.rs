@@ -10,9 +10,10 @@ use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use trellis_api::{Access, Error, ErrorCode, Map, shard_of};
 
+use crate::Options;
 use crate::discovery::ask_for_map;
+use crate::fallback::{Ranked, into_tiers};
 use crate::link::{Carriage, Event, Link, State};
-use crate::{Options, fallback};
 
 /// In a larger cluster, only one node in each region is dialled before a call needs it.
 const DIAL_ALL_UP_TO: usize = 32;
@@ -21,7 +22,7 @@ const NEARER_BY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Route {
-    /// The client's own region, and the next nearest when that one fails. Two that are about as near share its lists.
+    /// The client's own region, and the next nearest when that one fails. Those that are about as near share its lists.
     #[default]
     Nearest,
     /// The same, for a caller who stands in this region.
@@ -43,12 +44,10 @@ pub(crate) struct Router {
     pub map: Map,
     /// The link of each member of `map`.
     member_links: Vec<usize>,
-    /// The links of each shard's replicas, nearest first.
+    /// The links of each shard's replicas, in the order in which they [stand in](crate::fallback) for the preferred one.
     shard_links: Vec<SmallVec<[usize; 5]>>,
     /// Nearest first.
-    regions: Vec<String>,
-    /// The second and the third of those [share](fallback) the lists of the first.
-    shares_fallback: bool,
+    regions: Vec<Ranked>,
     home: Option<String>,
     pub access: Access,
     carriage: Carriage,
@@ -67,7 +66,6 @@ impl Router {
             member_links,
             shard_links,
             regions,
-            shares_fallback: false,
             home,
             access,
             carriage,
@@ -82,8 +80,8 @@ impl Router {
         // Until round trips say otherwise, the region that we were pointed at is the nearest.
         let pointed_at = map.members.get(map.answered_by as usize);
         for member in pointed_at.into_iter().chain(&map.members) {
-            if !self.regions.contains(&member.region) {
-                self.regions.push(member.region.clone());
+            if self.region(&member.region).is_none() {
+                self.regions.push(Ranked { name: member.region.clone(), tier: self.regions.len() });
             }
         }
         let mut left = std::mem::take(&mut self.member_links);
@@ -136,14 +134,19 @@ impl Router {
         });
     }
 
+    fn region(&self, name: &str) -> Option<&Ranked> {
+        self.regions.iter().find(|region| region.name == name)
+    }
+
+    /// A region that fails keeps its rank. Otherwise the next would become the preferred one, and get all its lists.
     pub fn rank_regions(&mut self) {
         let distance = |region: &str| {
-            let links = self.links.iter().filter(|link| link.member.region == region);
-            let measured = links.filter_map(|link| link.health.round_trip()).min();
+            let links = self.member_links.iter().map(|&link| &self.links[link]);
+            let measured = links.filter(|link| link.member.region == region).filter_map(Link::distance).min();
             if self.home.as_deref() == Some(region) { None } else { Some(measured.unwrap_or(Duration::MAX)) }
         };
         let mut ranked: Vec<_> =
-            self.regions.iter().map(|region| (distance(region), region.clone())).collect();
+            self.regions.iter().map(|region| (distance(&region.name), region.name.clone())).collect();
         for sorted in 1..ranked.len() {
             for at in (1..=sorted).rev() {
                 if ranked[at].0.map(|distance| distance.saturating_add(NEARER_BY)) < ranked[at - 1].0 {
@@ -151,33 +154,22 @@ impl Router {
                 }
             }
         }
-        let shares = matches!(ranked[..], [_, (Some(second), _), (Some(third), _), ..]
-            if third < Duration::MAX && fallback::should_share(second, third, self.shares_fallback));
-        if std::mem::replace(&mut self.shares_fallback, shares) != shares
-            || !ranked.iter().map(|(_, region)| region).eq(&self.regions)
-        {
-            self.regions = ranked.into_iter().map(|(_, region)| region).collect();
+        let ranked = ranked.into_iter().map(|(distance, name)| (distance.unwrap_or_default(), name));
+        let ranked = into_tiers(ranked.collect(), &self.regions);
+        if ranked != self.regions {
+            self.regions = ranked;
             self.sort_replicas();
         }
     }
 
     fn sort_replicas(&mut self) {
-        let rank =
-            |link: &usize| self.regions.iter().position(|region| *region == self.links[*link].member.region);
         let sorted = self.map.shards.iter().enumerate().map(|(number, shard)| {
             let links =
                 shard.replicas.iter().filter_map(|&member| self.member_links.get(member as usize).copied());
             let mut links: SmallVec<[usize; 5]> = links.collect();
-            links.sort_by_key(rank);
-            if let (true, &[_, second, third, ..]) = (self.shares_fallback, &links[..])
-                && fallback::prefers_third(
-                    number,
-                    &self.links[second].member.region,
-                    &self.links[third].member.region,
-                )
-            {
-                links.swap(1, 2);
-            }
+            links.sort_by_cached_key(|&link| {
+                self.region(&self.links[link].member.region).map(|region| region.order_for(number))
+            });
             links
         });
         self.shard_links = sorted.collect();
@@ -214,9 +206,7 @@ impl Router {
     pub fn check(&self, route: &Route) -> Result<(), Error> {
         let (known, kind, name) = match route {
             Route::Nearest => return Ok(()),
-            Route::Near(name) | Route::Region(name) => {
-                (self.regions.iter().any(|known| **known == **name), "region", name)
-            }
+            Route::Near(name) | Route::Region(name) => (self.region(name).is_some(), "region", name),
             Route::Node(name) => (self.map.members.iter().any(|member| *member.name == **name), "node", name),
         };
         if known {
@@ -237,13 +227,14 @@ impl Router {
             0 => self.member_links.iter().copied().collect(),
             shards => self.shard_links[shard_of(list, shards) as usize].clone(),
         };
-        match route {
-            Route::Nearest => {}
-            Route::Near(region) => {
-                if let Some(at) = links.iter().position(|link| in_region(link, region)) {
-                    links[..=at].rotate_right(1);
-                }
+        let mut prefer = |region: &str| {
+            if let Some(at) = links.iter().position(|link| in_region(link, region)) {
+                links[..=at].rotate_right(1);
             }
+        };
+        match route {
+            Route::Nearest => self.regions.iter().take(1).for_each(|nearest| prefer(&nearest.name)),
+            Route::Near(region) => prefer(region),
             Route::Region(region) => links.retain(|link| in_region(link, region)),
             Route::Node(name) => {
                 let named =
@@ -279,4 +270,35 @@ impl Router {
         }
         warming
     }
+}
+
+#[tokio::test]
+async fn the_lists_of_a_failed_region_go_to_all_that_are_about_as_near_however_long_it_stays_down() {
+    use trellis_api::{Member, Shard};
+
+    const REGIONS: [&str; 5] = ["west", "central", "north", "south", "east"];
+    let shares = |millis: [u64; 5], route: Route, failed: usize| {
+        let member = |name: &str| Member { name: name.into(), region: name.into(), ..Member::default() };
+        let shards = vec![Shard { replicas: (0..5).collect() }; 1024];
+        let map = Map { members: REGIONS.map(member).into(), shards, ..Map::default() };
+        let (mut router, now) =
+            (Router::new(map, &Options::default(), mpsc::channel(1).0), std::time::Instant::now());
+        for (link, millis) in router.links.iter_mut().zip(millis) {
+            link.health.pinged(now);
+            link.health.ping_answered(now + Duration::from_millis(millis));
+        }
+        router.rank_regions();
+        router.redial(failed);
+        router.rank_regions();
+        let mut lists = [0; 5];
+        for list in 0..10_000 {
+            let links = router.candidates(&list.to_string(), &route);
+            assert_eq!(links[0], failed);
+            lists[links[1]] += 1;
+        }
+        lists.map(|lists| (lists + 1250) / 2500 * 25)
+    };
+    assert_eq!(shares([1, 60, 80, 120, 150], Route::Nearest, 0), [0, 50, 50, 0, 0]);
+    assert_eq!(shares([120, 100, 90, 1, 75], Route::Nearest, 3), [25, 25, 25, 0, 25]);
+    assert_eq!(shares([1; 5], Route::Near("north".into()), 2), [25, 25, 0, 25, 25]);
 }

@@ -12,6 +12,7 @@ use super::{Finished, Pipeline, Submission};
 use crate::call;
 use crate::clock::{Clock, parse_id};
 use crate::link::{Link, State};
+use crate::ramp::SLOW_EDIT;
 use crate::retry::{self, Next, Standing};
 use crate::terms::Terms;
 use crate::{Attempt, CallExt, Error, Route};
@@ -150,6 +151,27 @@ impl<T> Pipeline<T> {
         });
         for key in overdue.map(|(key, _)| key).collect::<Vec<_>>() {
             self.end_attempt(key, unknown("no answer came in time"), now);
+        }
+    }
+
+    /// A node whose disk stalls answers pings and most reads, and would leave its edits in doubt for as long as they came.
+    pub(super) fn leave_stalled_nodes(&mut self, now: Instant) {
+        let mut slow = vec![(0, None); self.router.links.len()];
+        for (_, Pending { place, submission, .. }) in &self.pending {
+            if let Place::Sent { link, at, .. } = *place
+                && now >= at + SLOW_EDIT
+                && submission.call.is_edit()
+                && !call::awaits_after(&submission.call)
+            {
+                slow[link] = (slow[link].0 + 1, Some(submission));
+            }
+        }
+        for (link, (count, sample)) in slow.into_iter().enumerate() {
+            if self.router.links[link].ramp.look_for_stall(count)
+                && sample.is_some_and(|it| self.router.has_room(it.call.list(), &it.route))
+            {
+                self.router.links[link].ramp.leave_stall();
+            }
         }
     }
 

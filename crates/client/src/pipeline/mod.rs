@@ -418,6 +418,7 @@ impl<T> Pipeline<T> {
         }
         self.resume_waiting(now);
         if self.ticks.is_multiple_of(TICKS_PER_SWEEP) {
+            self.leave_stalled_nodes(now);
             self.expire_attempts(now);
             self.router.rank_regions();
             self.correct_clock();

@@ -147,3 +147,27 @@ async fn an_edit_that_is_shed_after_a_stale_token_keeps_that_token_and_says_so()
         assert_eq!((call.token(), first.name != last.name), ("fresh", is_shed));
     }
 }
+
+#[tokio::test]
+async fn lists_leave_a_node_whose_edits_stall_unless_it_answers_most_or_the_others_are_busy() {
+    let lists_left = |answered_edits, are_others_busy: bool| {
+        let mut client = client_of("ours");
+        [WEST, NORTH, EAST].into_iter().for_each(|link| client.reaches(link));
+        for _ in 0..5 {
+            let call = Call::Add(trellis_api::AddRequest::default());
+            client.submit(Submission { call, route: Route::Nearest, session: 0 }, ());
+        }
+        if are_others_busy {
+            client.router.links[NORTH].ramp.note_busy();
+        }
+        for _ in 0..10 {
+            (0..answered_edits).for_each(|_| client.router.links[WEST].ramp.note_edit(false));
+            client.leave_stalled_nodes(Instant::now() + crate::ramp::SLOW_EDIT);
+        }
+        (0..1000)
+            .filter(|list| client.router.choose(&list.to_string(), &Route::Nearest, &[]) == Some(WEST))
+            .count()
+    };
+    assert!(lists_left(1, false) < 100);
+    assert_eq!([lists_left(50, false), lists_left(1, true)], [1000; 2]);
+}
