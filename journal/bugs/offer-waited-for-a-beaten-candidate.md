@@ -8,7 +8,8 @@ Found by a story, while [hot lists](../hot-list.md) were measured. When a busy l
 
 **Test.** `a_claim_that_went_to_a_beaten_candidate_is_offered_to_the_winner_at_once`. Two of its four moments had waits of 1.35 s.
 
-**What is left.** `known_issue_a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off` still fails: at two moments claims wait up to 0.67 s, and at one 1.5 s.
-There the first candidate nominates one follower, and 15 ms later another with a longer log. They get two votes each, and the next term begins 0.9 s later.
-Forgetting the grants at a nomination did not cure that, since one of them comes again.
-With only one nomination in each step, the story failed at its first moment, with 0.66 s. That change was not tried further, and is not in the product.
+**The split vote.** At one moment claims still waited 1.5 s. The first candidate nominated one follower, and 15 ms later another with a longer log. They got two votes each, and the next term began 0.9 s later.
+Forgetting the grants at a nomination did not cure that, since one of them comes again. So a candidate now nominates once in each step: the first nominee has the longest log of a majority, and can win.
+The test now has that moment too. Two candidates have become rare in it, so it no longer shows the first fix by itself.
+
+**What is left.** `known_issue_a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off` still fails: a nomination costs a round trip, and claims then wait up to 0.67 s, against a limit of 0.64.

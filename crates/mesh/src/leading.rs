@@ -117,7 +117,7 @@ pub(crate) fn is_returning(cost: Duration) -> bool {
 
 /// Of a shard's replicas with these costs of leading, those may lead whose cost is about this or less.
 ///
-/// That is the best, unless some are shunned. One node that then took all shards would be the next to be overloaded, and
+/// That is the best, unless some are shunned or away. One node that then took all shards would be the next to be overloaded, and
 /// would pass them all on in its turn. So the best two share them, if there are more than two.
 pub fn cost_to_match(costs: impl Iterator<Item = Duration>) -> Duration {
     let (mut best, mut second, mut worst, mut count) = (Duration::MAX, Duration::MAX, Duration::ZERO, 0);

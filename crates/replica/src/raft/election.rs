@@ -50,6 +50,9 @@ const REBALANCE_WITHIN: Duration = Duration::from_secs(150);
 const IMPROVE_WITHIN: Duration = Duration::from_secs(75);
 /// And for one that stalls, or is further by more than [`BADLY_PLACED`].
 const MOVE_WITHIN: Duration = Duration::from_secs(12);
+/// The first leaders after a whole cluster's start are elected before the costs of leading are known, and often are all one
+/// node. For this long after its start, such a leader hands over at the first quiet moment. See journal/spreading-load.md.
+const FIRST_PLACEMENT: Duration = Duration::from_secs(20);
 const BADLY_PLACED: Duration = Duration::from_millis(50);
 /// A follower that lacks only a commit has nearly always had it from a coordinator. One that must copy the shard may take minutes.
 const PROD_AT_LEISURE_AFTER: Duration = Duration::from_secs(1);
@@ -67,6 +70,8 @@ pub struct Election {
     granted: Seats,
     /// Who would have, but has a longer log. And the longest of those.
     longer: (Seats, Option<(LogEnd, Seat)>),
+    /// Until then, the one of those that it has nominated is counting its votes.
+    nominee_until: Duration,
     /// Grants that came before this replica had lost the leader too: whose, for which term, with which log, and when.
     early_grants: Vec<(Seat, u64, LogEnd, Duration)>,
     /// The terms that it has stood in since there was last a leader.
@@ -79,6 +84,8 @@ pub struct Election {
     timed_commit: Option<((u64, u64), Duration)>,
     last_proposal: Duration,
     first_fit_since: Option<Duration>,
+    /// It has known another leader since its start.
+    has_followed: bool,
     /// When Raft was asked to hand over.
     handover: Option<Duration>,
 }
@@ -101,7 +108,7 @@ impl Election {
 
     /// Begins a tally of pre-votes.
     fn count_early_grants(&mut self, for_term: u64, own_log: LogEnd, now: Duration) {
-        (self.granted, self.longer) = Default::default();
+        (self.granted, self.longer, self.nominee_until) = Default::default();
         for (voter, term, log, came) in std::mem::take(&mut self.early_grants) {
             match term == for_term && now < came + EARLY_GRANT_LASTS {
                 true if log > own_log => self.note_longer(voter, log),
@@ -289,10 +296,12 @@ impl Replica {
     }
 
     fn best_placed(&self, cx: &Context) -> Seats {
-        let fit = || self.voters(cx, Health::Well).iter().filter(|seat| self.is_fit(cx, *seat));
+        let fit: Seats = self.voters(cx, Health::Well).iter().filter(|seat| self.is_fit(cx, *seat)).collect();
         let cost = |seat: Seat| cx.peers.cost_of_leading(self.tenancy.node(seat));
-        let most = cost_to_match(fit().map(cost)).saturating_add(cx.settings.limits.leader_tolerance);
-        fit().filter(|seat| cost(*seat) <= most).collect()
+        let costs =
+            self.tenancy.seats().iter().map(|seat| if fit.has(seat) { cost(seat) } else { Duration::MAX });
+        let most = cost_to_match(costs).saturating_add(cx.settings.limits.leader_tolerance);
+        fit.iter().filter(|seat| cost(*seat) <= most).collect()
     }
 
     fn is_fit(&self, cx: &Context, seat: Seat) -> bool {
@@ -325,7 +334,7 @@ impl Replica {
         self.election.handover = None;
         let leader = self.group.leader();
         if leader.is_some() {
-            self.election.candidacies = 0;
+            (self.election.candidacies, self.election.has_followed) = (0, true);
         }
         if leader.is_some_and(|leader| self.is_sound(cx, leader)) || !self.has_majority(cx) {
             return self.election.leaderless = None;
@@ -429,7 +438,8 @@ impl Replica {
         if for_term == term + 1 && self.election.leaderless.is_some_and(|(since_term, _)| since_term == term)
         {
             self.election.note_longer(voter, log);
-            if self.group.leader().is_none() {
+            // The first nominee can win without this voter, and a second would split the votes.
+            if self.group.leader().is_none() && cx.now() >= self.election.nominee_until {
                 self.nominate_longest_log(cx);
             }
         }
@@ -441,6 +451,7 @@ impl Replica {
         let is_wanted = voters.or(self.election.granted).len() + 1 >= self.majority();
         if is_wanted {
             (self.election.longer, self.election.next_try) = (Default::default(), cx.now() + self.step(cx));
+            self.election.nominee_until = self.election.next_try;
             self.nominate(cx, longest);
         }
         is_wanted
@@ -518,6 +529,8 @@ impl Replica {
                 _ if cost(me) <= cost(best) + BADLY_PLACED => IMPROVE_WITHIN,
                 _ => MOVE_WITHIN,
             };
+            let is_first = !self.election.has_followed && cx.running_for() < FIRST_PLACEMENT;
+            let idle_at = if is_first { steady_at } else { idle_at };
             if self.is_fit(cx, me) && now < idle_at.min(steady_at + within.mul_f32(lot)) {
                 return;
             }
@@ -527,7 +540,9 @@ impl Replica {
                 return;
             }
             // The next leader confirms what is tentative, and names in `unheard` whoever has since reported an edit.
-            let is_quiet = self.undecided.len() == 0 && self.group.dispatched == self.group.log().end().index;
+            let is_quiet = self.undecided.len() == 0
+                && (self.group.dispatched == self.group.log().end().index
+                    || is_first && self.group.unapplied_entries().all(|entry| !entry.is_tentative()));
             if self.is_fit(cx, me) && !is_quiet && now < steady_at + within.mul_f32(1.0 + lot) {
                 return;
             }
@@ -555,4 +570,20 @@ fn replicas_that_disagree_on_costs_stand_in_one_order_after_a_term_without_a_lea
     };
     assert_eq!([1, 2].map(|best| order(best, false)[0]), [Seat(1), Seat(2)]);
     assert_eq!(order(1, true), order(2, true));
+}
+
+#[test]
+fn the_best_two_that_are_left_share_the_shards_of_a_node_that_fails() {
+    use trellis_mesh::NodeId;
+
+    use crate::rig::{ME, Rig};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    rig.replica().standing.rejoined = Seats::first(5);
+    for (node, millis) in (0..).zip([172, 157, 147, 147, 172]) {
+        rig.cx.peers.set_cost_of_leading(NodeId(node), millis);
+    }
+    let best = |rig: &Rig| Vec::from_iter(rig.shard.replica.best_placed(&rig.cx).iter().map(|seat| seat.0));
+    assert_eq!(best(&rig), [2, 3]);
+    rig.set_health(NodeId(2), Health::Down);
+    assert_eq!(best(&rig), [1, 3]);
 }

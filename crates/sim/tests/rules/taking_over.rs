@@ -51,7 +51,7 @@ fn followers_that_lack_the_last_appends_hold_up_no_election() {
 }
 
 /// A cut takes what is in flight. So the nearest followers have the longest logs, and one more heartbeat than the others.
-/// Two of them may then be nominated. See journal/hot-list.md.
+/// One of them is then nominated. See journal/hot-list.md.
 fn cut_off_at(moments: &[u32], limit: u32) {
     for millis in moments {
         tell_times(
@@ -78,10 +78,10 @@ fn known_issue_a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off() {
     cut_off_at(&[500, 520, 540, 560, 580], 640);
 }
 
-/// It costs a round trip at most, and no timeout. At 540 ms the votes split, which is the known issue above.
+/// It costs a round trip at most, and no timeout. At 540 ms a second nominee would split the votes.
 #[test]
 fn a_claim_that_went_to_a_beaten_candidate_is_offered_to_the_winner_at_once() {
-    cut_off_at(&[500, 520, 560, 580], 640 + 150);
+    cut_off_at(&[500, 520, 540, 560, 580], 640 + 150);
 }
 
 /// Replicas drop each other's appends until both know of the new incarnation.
@@ -112,6 +112,22 @@ fn a_leader_whose_disk_fills_is_replaced_though_no_majority_is_well() {
         expect west leads
         fill west
         election
+    ",
+    );
+}
+
+#[test]
+fn a_first_leader_that_is_badly_placed_hands_over_within_seconds() {
+    tell(
+        "
+        with placed leaders
+        with no head start
+        lag 100 south
+        wait 3000
+        expect south not leads
+        reconnect
+        wait 8000
+        expect south leads
     ",
     );
 }
