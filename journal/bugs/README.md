@@ -79,6 +79,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A session's own repeats kept it stranded](own-repeats-kept-a-session-stranded.md)
 - [One peer's word filled a gap in the log](one-peers-word-filled-a-gap.md)
 - [An offer waited for a candidate that had lost](offer-waited-for-a-beaten-candidate.md)
+- [`sync: all` waited out a timeout for each peer](all-peers-waited-in-turn.md)
 - [After a store was emptied, a remove took another tab's add](numbers-collided-after-an-emptied-store.md)
 - [A list's next retirement hid a lost one](next-retirement-hid-a-lost-one.md)
 - [The token of `stale_token` was itself called too old](fresh-token-blurred-its-own-item.md)

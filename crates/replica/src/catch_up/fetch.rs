@@ -497,7 +497,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Whoever waits for this peer's answer need not wait for the last question to time out.
-    pub(super) fn ask_again_at_once(&mut self, peer: NodeId) {
+    pub fn ask_again_at_once(&mut self, peer: NodeId) {
         if let (Some(seat), Some(busy)) = (self.replica.tenancy.seat_of(peer), &mut self.slot.busy) {
             busy.fetching.asked[seat.index()] = None;
         }

@@ -686,10 +686,16 @@ impl<O: Object> Host<O> {
         }
         // Each may put a long record in the log, and nothing else limits those.
         while self.unsynced_bytes() <= self.cx.settings.limits.unsynced_bytes
-            && let Some((from, message)) = self.cx.downloads.take_whole()
+            && let Some((from, message, given_up)) = self.cx.downloads.take_whole()
         {
             self.cx.counters.paged_messages += 1;
             self.malformed = self.receive_all([(from, &message[..])].into_iter());
+            // Whoever needs the word of every peer would otherwise wait out a timeout for each of them.
+            for (peer, shard, key) in given_up {
+                self.with(shard, |shard, cx| {
+                    shard.visit_even_if_thin(cx, &key, |visit| visit.ask_again_at_once(peer))
+                });
+            }
         }
         self.cx.ask_for_pages();
         self.next_tick = self.next_tick.min(self.last_tick + TICK);

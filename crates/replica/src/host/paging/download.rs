@@ -65,6 +65,8 @@ struct Download {
     polled: Duration,
 }
 
+type GivenUp = (NodeId, ShardId, Key);
+
 impl Download {
     fn is_whole(&self) -> bool {
         self.bytes.len() as u64 == self.length
@@ -197,13 +199,16 @@ impl Downloads {
         }
     }
 
-    /// A message that has come whole, and its sender.
-    pub fn take_whole(&mut self) -> Option<(NodeId, Vec<u8>)> {
+    /// A message that has come whole, its sender, and the other peers' copies of its object, which are given up.
+    pub fn take_whole(&mut self) -> Option<(NodeId, Vec<u8>, Vec<GivenUp>)> {
         let whole = self.all.remove(self.all.iter().position(Download::is_whole)?);
         // Other peers' copies of the object answer a question that is now out of date.
-        self.end(|it| it.object().is_some() && it.object() == whole.object());
+        let is_rival = |it: &Download| it.object().is_some() && it.object() == whole.object();
+        let rivals = self.all.iter().filter(|it| is_rival(it));
+        let given_up = rivals.filter_map(|it| Some((it.from, it.shard, it.object()?.1.clone()))).collect();
+        self.end(is_rival);
         self.note_ended(&whole);
-        Some((whole.from, whole.bytes))
+        Some((whole.from, whole.bytes, given_up))
     }
 
     fn end(&mut self, is_needless: impl Fn(&Download) -> bool) {

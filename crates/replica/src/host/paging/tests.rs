@@ -51,7 +51,7 @@ fn transfer(senders: u16, bytes_a_second: u32, is_lost: impl Fn(usize) -> bool) 
             let (_, from, answer) = link.pop_front().expect("just seen");
             downloads.receive(now, (from, SHARD), answer, ROUND_TRIP, false);
         }
-        if let Some((_, whole)) = downloads.take_whole() {
+        if let Some((_, whole, _)) = downloads.take_whole() {
             return (whole, sent);
         }
     }
