@@ -173,10 +173,6 @@ impl Shedding {
         self.shares.forget();
     }
 
-    pub fn is_late(&self) -> bool {
-        self.late_since.is_some()
-    }
-
     /// `now` is an uptime.
     pub fn judge_wait(
         &mut self,

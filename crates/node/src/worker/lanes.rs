@@ -7,7 +7,7 @@
 //!
 //! The answers to a window of fetches arrive in a clump, and merging all of it would make one turn last tens of
 //! milliseconds. Every claim in every region waits for this node as a witness, so bulk frames queue in the same way.
-//! The window sees that queue, and shrinks to fit. While the node's own clients wait or are shed, that slice is much smaller.
+//! They are also held to the [budget](super::budget). The window sees that queue, and shrinks to fit.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +18,6 @@ use trellis_replica::PREFETCHED;
 
 use super::inbox::Inbox;
 use super::{Host, Worker, uptime};
-use crate::admission::Shedding;
 use crate::memory::QueueLimits;
 use crate::node::Node;
 
@@ -32,42 +31,10 @@ const LIVE_BYTES_AT_A_TIME: usize = 16 << 10;
 const LIVE_BYTES_AT_EASE: usize = 4 << 10;
 /// Peers send their edits in clumps, one in this time.
 const LATE_AFTER: Duration = Duration::from_millis(10);
-const LEAST_SLICE: Duration = Duration::from_micros(600);
-/// A catch-up must end on a busy node too, so it gets this part of what the turn took for everything else.
-const SHARE_WHEN_BUSY: u32 = 3;
-/// The same while clients are late. Reading, merging and storing the lists take several times as long again, outside the slice.
-const SHARE_WHEN_LATE: u32 = 24;
-/// One dear message, or a pause of the process in the middle of one, must not stop a catch-up for long.
-const MAX_BULK_DEBT: Duration = Duration::from_millis(2);
+/// Bulk frames make a turn longer by at most this, or by a part of what it took for everything else.
+const BULK_SLICE: Duration = Duration::from_micros(600);
+const OTHER_WORK_PER_BULK: u32 = 3;
 const MESSAGES_AT_A_TIME: usize = 8;
-
-/// The time for bulk frames. A few messages can take longer than a small slice, and the next turns make up for that.
-#[derive(Default)]
-pub struct BulkShare {
-    debt: Duration,
-}
-
-impl BulkShare {
-    /// Calls `take` until the slice is over, or it says that nothing was left.
-    fn spend(
-        &mut self,
-        other_work: Duration,
-        are_clients_late: bool,
-        clock: impl Fn() -> Duration,
-        mut take: impl FnMut() -> bool,
-    ) {
-        let (slice, debt) = if are_clients_late {
-            (other_work / SHARE_WHEN_LATE, self.debt)
-        } else {
-            (LEAST_SLICE.max(other_work / SHARE_WHEN_BUSY), Duration::ZERO)
-        };
-        let (began, mut spent) = (clock(), debt);
-        while spent < slice && take() {
-            spent = debt + (clock() - began);
-        }
-        self.debt = spent.saturating_sub(slice).min(MAX_BULK_DEBT);
-    }
-}
 
 pub struct FrameQueue {
     frames: VecDeque<(NodeId, Bytes)>,
@@ -127,17 +94,19 @@ impl FrameQueue {
         self.bytes -= bytes;
     }
 
-    /// The next few messages, as a frame of their own.
-    fn pop(&mut self) -> Option<(NodeId, Bytes)> {
+    /// The next few messages, as a frame of their own, and how many they are.
+    fn pop(&mut self) -> Option<((NodeId, Bytes), usize)> {
         let (from, mut frame) = self.frames.pop_front()?;
         let pieces = trellis_replica::split(&frame).take(MESSAGES_AT_A_TIME);
-        let length = pieces.map(|piece| piece.map(|(_, bytes)| bytes.len())).sum::<Result<usize, _>>();
+        let mut count = 0;
+        let lengths = pieces.inspect(|_| count += 1).map(|piece| piece.map(|(_, bytes)| bytes.len()));
+        let length = lengths.sum::<Result<usize, _>>();
         let rest = frame.split_off(length.unwrap_or(frame.len()));
         if !rest.is_empty() {
             self.frames.push_front((from, rest));
         }
         self.bytes -= frame.len();
-        Some((from, frame))
+        Some(((from, frame), count))
     }
 }
 
@@ -173,16 +142,20 @@ impl Worker {
     }
 
     /// At the end of a turn that `began` then.
-    pub(super) fn take_bulk(&mut self, inbox: &Inbox, began: Duration) {
+    pub(super) fn take_bulk(&mut self, began: Duration) {
         if self.bulk.is_empty() {
             return;
         }
-        let now = uptime();
-        let are_clients_late = self.shedding.iter().any(Shedding::is_late)
-            || inbox.turnstiles.iter().any(|turnstile| turnstile.share(now) < 1.0);
-        self.bulk_share.spend(now - began, are_clients_late, uptime, || {
-            self.bulk.pop().map(|frame| receive(&mut self.host, &self.node, self.limits, &[frame])).is_some()
-        });
+        let mut now = uptime();
+        let until = now + BULK_SLICE.max((now - began) / OTHER_WORK_PER_BULK);
+        while now < until
+            && self.budget.allowance() > 0
+            && let Some((frame, messages)) = self.bulk.pop()
+        {
+            receive(&mut self.host, &self.node, self.limits, &[frame]);
+            let before = std::mem::replace(&mut now, uptime());
+            self.budget.spend(messages, now - before);
+        }
     }
 }
 
@@ -230,24 +203,12 @@ mod tests {
     }
 
     #[test]
-    fn a_catch_up_yields_to_late_clients_and_still_goes_on() {
-        let millis_beside_a_second = |are_clients_late| {
-            let (mut share, now) = (BulkShare::default(), std::cell::Cell::new(Duration::ZERO));
-            let take = || (now.set(now.get() + Duration::from_millis(1)), true).1;
-            (0..333)
-                .for_each(|_| share.spend(Duration::from_millis(3), are_clients_late, || now.get(), take));
-            now.get().as_millis()
-        };
-        assert_eq!([false, true].map(millis_beside_a_second), [333, 42]);
-    }
-
-    #[test]
     fn a_frame_comes_out_in_order_a_few_messages_at_a_time() {
         let message = |number: u8| [1, 0, 0, 0, 0, 0, number];
         let frame: Bytes = (0..20).flat_map(message).collect();
         let mut bulk = FrameQueue::new(1000);
         bulk.push(NodeId(1), frame.clone());
-        let slices: Vec<Bytes> = std::iter::from_fn(|| bulk.pop()).map(|(_, slice)| slice).collect();
+        let slices: Vec<Bytes> = std::iter::from_fn(|| bulk.pop()).map(|((_, slice), _)| slice).collect();
         assert_eq!((slices.len(), slices.concat(), bulk.bytes), (3, frame.to_vec(), 0));
     }
 }

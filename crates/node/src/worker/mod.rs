@@ -7,6 +7,7 @@
 //! It has a thread of its own, but whoever holds its lock may run it. Under light load one of the [`crew`] takes its
 //! [`turn`], or a door thread may [`stand_in`] for it. Between turns, the log's thread may run an [`errand`] for it.
 
+mod budget;
 mod calls;
 mod copies;
 mod crew;
@@ -42,11 +43,12 @@ use trellis_lattice::{AnyObject, Key, prefetch};
 use trellis_mesh::{Lane, NodeId, Peers};
 use trellis_replica::{Output, PREFETCHED, ShardId};
 
+use self::budget::Budget;
 use self::calls::Calls;
 pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
-use self::lanes::{BulkShare, FrameQueue};
+use self::lanes::FrameQueue;
 use self::pace::{BEAT, Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::peer_answers::PeerAnswers;
@@ -94,7 +96,7 @@ pub struct Worker {
     frames: Vec<(NodeId, Bytes)>,
     live: FrameQueue,
     bulk: FrameQueue,
-    bulk_share: BulkShare,
+    budget: Budget,
     /// The host's count, as last read.
     objects_pulled: u64,
     spent: turn::Spent,
@@ -140,7 +142,7 @@ impl Worker {
             frames: Vec::new(),
             live: FrameQueue::new(limits.bytes),
             bulk: FrameQueue::new(limits.bytes),
-            bulk_share: BulkShare::default(),
+            budget: Budget::new(uptime()),
             objects_pulled: 0,
             spent: turn::Spent::default(),
             deliveries: 0,
@@ -327,12 +329,12 @@ impl Worker {
 
     /// How long the worker may sleep if nothing arrives.
     fn patience(&self) -> Duration {
-        let has_frames = !self.live.is_empty() || !self.bulk.is_empty();
-        if has_frames || !self.intake.is_empty() || !self.output.log.is_empty() {
+        if !self.live.is_empty() || !self.intake.is_empty() || !self.output.log.is_empty() {
             return Duration::ZERO;
         }
         let own = [(self.owes_answers(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];
         let own = own.into_iter().filter(|(is_due, _)| *is_due).map(|(_, at)| at.saturating_sub(uptime()));
+        let own = own.chain((!self.bulk.is_empty()).then(|| self.budget.wait()));
         own.fold(self.host.next_wake().saturating_sub(self.node.clock().uptime), Duration::min)
     }
 }

@@ -27,6 +27,7 @@ impl Worker {
     pub(super) fn begin_turn(&mut self, inbox: &Inbox) {
         let (began, mut events) = (uptime(), std::mem::take(&mut self.events));
         inbox.begin_work(began);
+        self.budget.begin_turn(began);
         inbox.take_events(&mut events);
         inbox.take_synced().into_iter().for_each(|batch| self.host.synced(batch));
         self.now = began;
@@ -62,17 +63,22 @@ impl Worker {
         self.now = began;
         self.host.set_clock(self.node.clock());
         self.spent.live = self.take_live(inbox, next_beat);
-        self.take_bulk(inbox, began.saturating_sub(self.spent.first_half));
+        self.take_bulk(began.saturating_sub(self.spent.first_half));
         self.load_cached();
         self.host.set_clock(self.node.clock());
+        let allowance = self.budget.allowance();
+        self.host.allow_chores(allowance);
         self.host.flush(&mut self.output);
+        self.budget.spend(allowance - self.host.chores_allowed(), Duration::ZERO);
         let deliveries = std::mem::take(&mut self.deliveries);
         let rests = !self.is_behind() && self.pace.rests(deliveries, next_beat, &self.node.inboxes.crowd);
         if !rests {
             self.hand_to_log();
         }
         self.end_work(inbox);
-        let took = self.spent.first_half + (uptime() - began);
+        let ended = uptime();
+        self.budget.end_turn(ended, rests.then_some(next_beat));
+        let took = self.spent.first_half + (ended - began);
         self.spent.other_work = took.saturating_sub(self.spent.live + self.spent.requests);
         inbox.note_turn(took);
         self.node.inboxes.dozers.rouse_unless_turning();

@@ -59,7 +59,7 @@ impl Replica {
         self.untidy.keys().len() > 0 && self.stability.is_ageing() && self.group.leading_term().is_some()
     }
 
-    pub fn tick_tidying(&mut self, cx: &Context) {
+    pub fn tick_tidying(&mut self, cx: &mut Context) {
         match self.advance_stability(cx) {
             Moved::Nothing => {}
             Moved::Index => self.untidy.look_at_undecided(),
@@ -69,7 +69,9 @@ impl Replica {
             return self.untidy.put_off();
         }
         self.tick_deadlines(cx);
-        let due = self.untidy.sweep(cx.now(), cx.settings.limits.edit_id_life / SWEEPS_PER_LIFE);
+        let every = cx.settings.limits.edit_id_life / SWEEPS_PER_LIFE;
+        let due = self.untidy.sweep(cx.now(), every, cx.chores_allowed);
+        cx.chores_allowed -= due.len();
         self.tasks.extend(due.into_iter().map(|key| (key, Task::Collect)));
 
         // A seat that is behind a retirement would have to copy the whole object.
@@ -404,7 +406,7 @@ mod tests {
     /// What an entry may collect once all that is here has had the time to grow old.
     fn cut_in_time(rig: &mut Rig) -> Option<Cut> {
         for _ in 0..2 {
-            rig.shard.replica.tick_tidying(&rig.cx);
+            rig.shard.replica.tick_tidying(&mut rig.cx);
             rig.wait(ID_LIFE_SECONDS);
         }
         rig.visit().cut()
@@ -462,7 +464,8 @@ mod tests {
             if replica.advance_stability(&rig.cx) == Moved::Edits {
                 replica.untidy.look_at_all();
             }
-            if std::iter::repeat_n((), 4).any(|()| replica.untidy.sweep(now, Duration::ZERO).contains(&key()))
+            if std::iter::repeat_n((), 4)
+                .any(|()| replica.untidy.sweep(now, Duration::ZERO, usize::MAX).contains(&key()))
             {
                 rig.visit().start_collecting();
                 looks += 1;
@@ -521,7 +524,7 @@ mod tests {
         (rig.slot.head.turn, rig.slot.head.indexed_turn) = (1, 1);
         assert!(rig.visit().cut().is_some_and(|cut| cut.seen.is_empty()), "it has sealed edits to fold");
         add_milk(&mut rig, 1);
-        rig.shard.replica.tick_tidying(&rig.cx);
+        rig.shard.replica.tick_tidying(&mut rig.cx);
         assert_eq!(rig.visit().cut(), None);
         assert!(cut_in_time(&mut rig).is_some());
     }

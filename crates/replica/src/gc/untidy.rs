@@ -90,15 +90,16 @@ impl Untidy {
         self.sweep.is_some()
     }
 
-    /// The next objects to look at.
-    pub(super) fn sweep(&mut self, now: Duration, every: Duration) -> Vec<Key> {
+    /// The next objects to look at, if any are `allowed`.
+    pub(super) fn sweep(&mut self, now: Duration, every: Duration, allowed: usize) -> Vec<Key> {
         if self.sweep.is_none() && now >= self.next_sweep && std::mem::take(&mut self.wants_sweep) {
             (self.sweep, self.next_sweep) = (Some(Bound::Unbounded), now + every);
         }
-        let Some(from) = self.sweep.take() else { return Vec::new() };
+        let Some(from) = self.sweep.take_if(|_| allowed > 0) else { return Vec::new() };
+        let count = allowed.min(COLLECTIONS_A_TICK);
         let due = self.keys.range((from, Bound::Unbounded)).filter(|(_, it)| **it != Some(self.generation));
-        let keys: Vec<_> = due.take(COLLECTIONS_A_TICK).map(|(key, _)| key.clone()).collect();
-        self.sweep = keys.get(COLLECTIONS_A_TICK - 1).cloned().map(Bound::Excluded);
+        let keys: Vec<_> = due.take(count).map(|(key, _)| key.clone()).collect();
+        self.sweep = keys.get(count - 1).cloned().map(Bound::Excluded);
         keys
     }
 }

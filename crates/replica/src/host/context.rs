@@ -67,6 +67,8 @@ pub struct Context {
     pub notices: Notices,
     pub rng: StdRng,
     pub window: Window,
+    /// See [`Host::allow_chores`](crate::Host::allow_chores).
+    pub chores_allowed: usize,
     pub cached_bytes: usize,
     /// Some of that is in these.
     pub long: LongObjects,
@@ -134,6 +136,7 @@ impl Context {
             notices: Notices::default(),
             rng,
             window,
+            chores_allowed: usize::MAX,
             cached_bytes: 0,
             long: LongObjects::new(&settings, clock.uptime),
             dear: DearObjects::default(),

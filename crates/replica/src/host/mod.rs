@@ -279,6 +279,16 @@ impl<O: Object> Host<O> {
         self.next_tick = self.cx.now();
     }
 
+    /// From now on it looks at so many objects for garbage, and then neither sweeps nor scrubs. At first there is no limit.
+    pub fn allow_chores(&mut self, objects: usize) {
+        self.cx.chores_allowed = objects;
+    }
+
+    /// What is left of that.
+    pub fn chores_allowed(&self) -> usize {
+        self.cx.chores_allowed
+    }
+
     pub fn set_disk_full(&mut self, full: bool) {
         self.cx.disk_full = full;
     }
@@ -881,7 +891,7 @@ impl<O: Object> Host<O> {
         out.blocked.extend(self.cx.outbox.queues.take_to_go_round());
         self.count_pinned();
         let open = self.shards.iter().flatten().filter(|shard| shard.replica.is_open());
-        if self.cx.settings.limits.scrub_bytes_per_second > 0 {
+        if self.cx.settings.limits.scrub_bytes_per_second > 0 && self.cx.chores_allowed > 0 {
             self.scrubber.tick(&mut self.cx, open.map(|shard| shard.replica.id));
         }
         let over_budget = self.cx.small_bytes() > self.cx.room_for_small_objects();
