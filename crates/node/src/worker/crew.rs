@@ -11,10 +11,11 @@ use smallvec::SmallVec;
 
 use super::Worker;
 use super::inbox::{Inbox, Reliever};
-use super::pace::BEAT;
+use super::pace::the_beat;
 use crate::node::Node;
 
 /// What one thread's turns may take on a usual beat.
+#[allow(dead_code)]
 const BUDGET: Duration = Duration::from_micros(1000);
 /// A relieved thread still wakes this often.
 const RELIEF: Duration = Duration::from_millis(20);
@@ -29,7 +30,7 @@ impl CrewSize {
 
     /// `work` is what all workers' turns take on a beat. It shrinks only with a margin, so that it does not flap.
     pub fn fit(&self, work: Duration) {
-        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.as_nanos()) as usize).max(1);
+        let needed = |work: Duration| (work.as_nanos().div_ceil(1000 * super::pace::TRIAL[1].load(Relaxed) as u128) as usize).max(1);
         self.0.store(self.0.load(Relaxed).clamp(needed(work), needed(work * 5 / 4)), Relaxed);
     }
 }
@@ -59,7 +60,7 @@ impl<'a> Member<'a> {
 
     /// Settles whose turns it takes after this beat. `rests` says whether its own worker keeps the beat.
     pub fn plan(&mut self, beat: Duration, rests: bool) {
-        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + BEAT);
+        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + the_beat());
         let size = Some(inboxes.crew.0.load(Relaxed))
             .filter(|size| self.index < *size && rests && inboxes.crowd.keeps(next));
         if size != self.size {
@@ -89,7 +90,7 @@ impl Node {
     ) -> bool {
         let (sender, mut begun) = (&self.inboxes.sender, SmallVec::<[_; 8]>::new());
         // Off the beat, threads turn at different times, and none is worth waiting for.
-        let is_on_beat = self.inboxes.crowd.keeps(beat + BEAT);
+        let is_on_beat = self.inboxes.crowd.keeps(beat + the_beat());
         let send = |may_wait| {
             if may_wait { sender.send_if_due(&self.transport) } else { sender.send(&self.transport) }
         };
@@ -109,9 +110,9 @@ impl Node {
         sender.end_turn();
         send(is_on_beat);
         self.inboxes.dozers.end_turn();
-        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
+        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + the_beat()));
         for inbox in begun {
-            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + BEAT)) {
+            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + the_beat())) {
                 inbox.end_relief(by, beat);
             }
         }

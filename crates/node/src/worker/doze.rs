@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::Duration;
 
-use super::pace::{BEAT, beat_after, smooth};
+use super::pace::{the_beat, beat_after, smooth};
 use super::uptime;
 use crate::node::Node;
 
@@ -116,7 +116,7 @@ impl Doze {
             }
         }
         let now = uptime();
-        let beat = (self.beat + BEAT).max(beat_after(now) - BEAT);
+        let beat = (self.beat + the_beat()).max(beat_after(now) - the_beat());
         if !node.inboxes.crowd.keeps(beat) {
             return false;
         }

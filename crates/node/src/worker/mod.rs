@@ -46,7 +46,7 @@ pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::lanes::{BulkShare, FrameQueue};
-use self::pace::{BEAT, Pace, beat_after};
+use self::pace::{the_beat, Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::peer_answers::PeerAnswers;
 pub use self::replies::Asker;
@@ -174,8 +174,8 @@ impl Worker {
             let is_needed = member.relieves_any() || node.inboxes.sender.has_frames();
             inbox.wait(if is_needed { Duration::ZERO } else { patience });
             let next_beat = beat_after(uptime());
-            let rests = member.take_turns(next_beat - BEAT);
-            member.plan(next_beat - BEAT, rests);
+            let rests = member.take_turns(next_beat - the_beat());
+            member.plan(next_beat - the_beat(), rests);
             // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
             while rests && inbox.await_sync(next_beat) {
                 worker.lock().release_synced(inbox);

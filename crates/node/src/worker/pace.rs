@@ -11,7 +11,16 @@ use std::time::Duration;
 
 use super::uptime;
 
-pub const BEAT: Duration = Duration::from_millis(2);
+pub static TRIAL: [AtomicU64; 2] = [AtomicU64::new(2000), AtomicU64::new(1000)];
+pub fn the_beat() -> Duration {
+    Duration::from_micros(TRIAL[0].load(Relaxed))
+}
+pub fn read_trial() {
+    let text = std::fs::read_to_string("trial.txt").or_else(|_| std::fs::read_to_string(std::env::var("TRIAL").unwrap_or_default()));
+    for (slot, word) in TRIAL.iter().zip(text.unwrap_or_default().split_whitespace()) {
+        slot.store(word.parse().unwrap(), Relaxed);
+    }
+}
 /// How long before the beat peers' sockets are read.
 pub const LEAD: Duration = Duration::from_micros(250);
 /// For how long one worthwhile rest keeps the whole node on the beat.
@@ -21,7 +30,7 @@ const WORTHWHILE: usize = 3;
 const TURNS_BETWEEN_TRIES: u32 = 16;
 
 pub fn beat_after(time: Duration) -> Duration {
-    let beat = BEAT.as_micros() as u64;
+    let beat = the_beat().as_micros() as u64;
     Duration::from_micros((time.as_micros() as u64 / beat + 1) * beat)
 }
 
@@ -78,7 +87,7 @@ mod tests {
 
     fn rests(deliveries: impl Fn(u32) -> usize) -> usize {
         let (mut pace, crowd) = (Pace::default(), Crowd::default());
-        (1..=100).filter(|turn| pace.rests(deliveries(*turn), BEAT * *turn, &crowd)).count()
+        (1..=100).filter(|turn| pace.rests(deliveries(*turn), the_beat() * *turn, &crowd)).count()
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::inbox::Inbox;
 use super::inbox::Reliever::Door;
-use super::pace::{BEAT, LEAD};
+use super::pace::{the_beat, LEAD};
 use super::uptime;
 use crate::node::Node;
 
@@ -19,7 +19,7 @@ const RELIEF: Duration = Duration::from_millis(10);
 impl Node {
     /// `reading` is how long this thread needs for its own sockets.
     pub(super) fn stand_in(&self, beat: Duration, reading: Duration) {
-        let (inboxes, next) = (self.inboxes.all(), beat + BEAT);
+        let (inboxes, next) = (self.inboxes.all(), beat + the_beat());
         if inboxes.iter().any(|inbox| inbox.is_relieved(Door, beat)) {
             // Until then, peers' frames are still being read.
             std::thread::sleep(beat.saturating_sub(LEAD).saturating_sub(uptime()));

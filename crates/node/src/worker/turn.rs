@@ -101,6 +101,7 @@ impl Worker {
             self.node.headroom.review(bytes, self.now);
         }
         if self.index == 0 {
+            super::pace::read_trial();
             self.node.inboxes.crew.fit(self.node.inboxes.all().iter().map(Inbox::usual_turn).sum());
         }
     }
