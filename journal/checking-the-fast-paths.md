@@ -18,6 +18,11 @@ Every attempt was recorded (`--set history_sample=1.0`), and `memory_mib` was 48
 | `727b29ab` | `faults --scale 0.001 --seed 101`, 150 s, kills, pauses and partitions only | yes | 656,000 | **One wrong quantity**, [from an older rule](bugs/kept-set-lowers-a-late-set.md). It showed 20 times, after which that list's items are not judged |
 | `727b29ab` | `faults --scale 0.002 --seed 102`, 180 s, also old, empty and damaged disks, joins and leaves | no | 1,381,000 | No violation. 259 attempts got `session_lost`, all after a deaf region's disk was emptied |
 | `f7fe8e05` | `slice-power --scale 0.01 --seed 103`, with fewer edits and reads | yes | 1,126,000 | No violation |
+| `769fb12a` | `faults --scale 0.002 --seed 105`, 210 s, kills, pauses and partitions only | yes | 1,473,000 | No violation. Of 1,103 operations asked of a minority, 30 were not refused within a second. That was not traced |
+| `769fb12a` | `faults --scale 0.001 --seed 106`, 210 s, all faults | yes | 768,000 | No violation |
+| `769fb12a` | `slice-power --scale 0.01 --seed 107` | yes | 2,398,000 | No violation |
 | `f7fe8e05` | The control: `faults --seed 104`, 30 s, where only every 40th sync writes | yes | 148,000 | 15 lost edits and 5 undone removals are reported, as they should be |
 
-**Not tried:** full size, a shard with a dozen runs under real load, and `copies: 2` under faults.
+In each run with lost disks the checker excused about 99,000 edits that such a disk had taken, so the other runs say more about durability.
+
+**Not tried:** full size, and `copies: 2` under faults.
