@@ -203,6 +203,7 @@ class Rig:
         nodes = self.founders(*names)
         if self.start(nodes): self.init(nodes[0])
         need(self.orders(nodes), f"(setup) the cluster does not form: {nodes[0].said()}")
+        for node in nodes: need(node.runs(), f"(setup) another program answers at {node.name}'s address: {node.said()}")
         return nodes
 
     def join(self, name, through):
