@@ -327,9 +327,9 @@ fn a_decrease_waits_through_an_erase_without_its_text_and_is_collected_in_the_en
     }
 }
 
-/// Milk should be 5 both times. See journal/bugs/kept-set-lowers-a-late-set.md.
+/// See journal/bugs/kept-set-lowers-a-late-set.md.
 #[test]
-fn known_issue_a_set_that_a_checkout_has_kept_lowers_a_set_of_the_next_round() {
+fn a_set_that_a_checkout_has_kept_is_no_rival_of_a_set_of_the_next_round() {
     let set = |serial, quantity| sealed(serial, &[Edit::Set { item: "milk", quantity }]);
     let milk_after_checkout = |has_tea_reached_west: bool| {
         let ([mut west, mut east, mut north], mut ann) =
@@ -345,5 +345,5 @@ fn known_issue_a_set_that_a_checkout_has_kept_lowers_a_set_of_the_next_round() {
         west.apply(&bobs);
         west.shown().quantity("milk")
     };
-    assert_eq!([true, false].map(milk_after_checkout), [5, 2]);
+    assert_eq!([true, false].map(milk_after_checkout), [5, 5]);
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use crate::oracle::{Edit, EditKey, Op, Oracle};
 
 pub struct Matching<'e, 'a> {
-    /// Of each unit, the edits that give it. A unit of a set is given by every set that is large enough.
+    /// Of each unit, the edits that give it. A unit of a set is given by every set that is large enough,
+    /// among those that a checkout has kept or among the others.
     units: Vec<Vec<&'e Edit<'a>>>,
     /// Each decrease, with the units that it has seen.
     decreases: Vec<(&'e Edit<'a>, Vec<usize>)>,
@@ -25,8 +26,11 @@ impl<'e, 'a> Matching<'e, 'a> {
         let sets = || edits().filter(|it| matches!(it.op, Op::Set(_)));
         let adds = edits().filter(|it| matches!(it.op, Op::Change(1..)));
         let mut units = Vec::from_iter(adds.flat_map(|it| (0..amount(it)).map(move |_| vec![it])));
-        for nth in 0..sets().map(amount).max().unwrap_or(0) {
-            units.push(sets().filter(|it| amount(it) > nth).collect());
+        for is_kept in [false, true] {
+            let rivals = || sets().filter(move |it| oracle.kept.contains(&it.key()) == is_kept);
+            for nth in 0..rivals().map(amount).max().unwrap_or(0) {
+                units.push(rivals().filter(|it| amount(it) > nth).collect());
+            }
         }
         let seen_by =
             |by| (0..units.len()).filter(|at| units[*at].iter().any(|it| oracle.has_seen(by, it))).collect();

@@ -2,6 +2,7 @@
 //!
 //! Those rows use each other up, so the receipt has nothing of them, and they show nothing by themselves. They stay as
 //! they are, but for a note. So an increase that comes late counts just as it would have without the checkout.
+//! But a set that comes late is no rival of the kept ones, just as it is none of those that the receipt had.
 //!
 //! Every other decrease has been served in full by what the receipt had.
 
@@ -21,6 +22,15 @@ pub(in crate::items) fn is_kept(row: &Row) -> bool {
     row.binding.notes().contains(Notes::KEPT)
 }
 
+/// A sum's rows are noted as kept by their dots, whichever sets they stand for. So its sets of past rounds have this place.
+pub(super) const PAST_PLACE: u64 = 1;
+
+/// A late copy of such a set does not say so itself.
+#[inline]
+pub(in crate::items) fn is_set_of_past_round(row: &Row) -> bool {
+    row.kind == Kind::Set && if is_made(row) { row.place == PAST_PLACE } else { is_kept(row) }
+}
+
 /// The pile's rows once all that is agreed is bought, if they change.
 pub(in crate::items) fn rows_after_checkout(pile: Pile, rows: &Judged) -> Option<Vec<u8>> {
     let (kept, origins, mut bytes) = (waiting_group(pile, rows), pile.cx.seen.origins(), Vec::new());
@@ -28,7 +38,9 @@ pub(in crate::items) fn rows_after_checkout(pile: Pile, rows: &Judged) -> Option
         let notes = (row.binding.notes() - Notes::KEPT) | Notes::KEPT.when(kept.contains(&at));
         // Among the masks, a row that does not rest must say that it is spent.
         let is_spent = row.is_spent || is_carried(row) && !kept.contains(&at);
-        Row { is_spent, ..*row }.write_with_notes(notes, &mut bytes, origins);
+        let is_sums_set = row.kind == Kind::Set && is_made(row) && kept.contains(&at);
+        let place = if is_sums_set { PAST_PLACE } else { row.place };
+        Row { is_spent, place, ..*row }.write_with_notes(notes, &mut bytes, origins);
     }
     pile.beyond(&pile.cx.seen.agreed).for_each(|it| bytes.extend_from_slice(it.bytes));
     (rows.iter().any(|it| is_carried(&it.0)) || !kept.is_empty()).then_some(bytes)
@@ -42,15 +54,21 @@ pub(super) fn exhausted(Taking { flow, lots, takers, .. }: &Taking) -> BTreeSet<
 
 /// The rows of the exhausted group, with all their copies. None unless one of its decreases waits.
 fn waiting_group(pile: Pile, rows: &[(Row, Fate)]) -> BTreeSet<usize> {
-    let speakers = exhausted(&taking::take(pile.cx, rows));
+    let taking = taking::take(pile.cx, rows);
+    let speakers = exhausted(&taking);
+    let largest_sets = [false, true].map(|is_past| {
+        let stack = speakers.iter().filter(|at| taking.past_sets.contains(at) == is_past);
+        stack.map(|at| &rows[*at].0).filter(|it| it.kind == Kind::Set).map(|it| it.amount).max()
+    });
     let exhausted = || speakers.iter().map(|at| &rows[*at].0);
-    let largest_set = exhausted().filter(|it| it.kind == Kind::Set).map(|it| it.amount).max();
     let edits = BTreeSet::from_iter(exhausted().filter(|it| it.id != EditId::NONE).map(edit_of));
     let is_in_group = |at: &usize| match &rows[*at] {
         (_, Fate::Spent) => false,
         // The rows that a sum has left unsealed still rely on its seal.
         (row, _) if is_made(row) && row.amount == 0 => true,
-        (row, _) if row.kind == Kind::Set => Some(row.amount) <= largest_set,
+        (row, _) if row.kind == Kind::Set => {
+            Some(row.amount) <= largest_sets[usize::from(taking.past_sets.contains(at))]
+        }
         (row, _) => speakers.contains(at) || row.kind.has_amount() && edits.contains(&edit_of(row)),
     };
     let group = BTreeSet::from_iter((0..rows.len()).filter(is_in_group));

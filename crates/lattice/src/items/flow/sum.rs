@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::carry::exhausted;
+use super::carry::{PAST_PLACE, exhausted};
 use super::seal;
 use super::taking::{self, Taking};
 use crate::items::binding::{NewBinding, Order};
@@ -84,10 +84,27 @@ struct Plan {
     /// The decreases that stay and have taken from rows that go, and how much together.
     advanced: Vec<usize>,
     advance: i64,
-    /// The amount up to which the sealed sets are used up.
-    used_set: i64,
-    /// The largest sealed set, if it is served, and how much is taken of the sets.
-    served_set: Option<(usize, i64)>,
+    /// The sets of this round, and those of past ones.
+    stacks: [Stack; 2],
+}
+
+/// The sealed sets that are each other's rivals.
+#[derive(Default)]
+struct Stack {
+    largest: Option<usize>,
+    /// Of the largest.
+    amount: i64,
+    /// The amounts up to which they are used up, and contested.
+    used: i64,
+    contested: i64,
+    /// Of the served layers.
+    taken: i64,
+}
+
+impl Stack {
+    fn served_set(&self) -> Option<usize> {
+        self.largest.filter(|_| self.amount > self.used.max(self.contested))
+    }
 }
 
 impl Plan {
@@ -95,7 +112,7 @@ impl Plan {
     fn of(pile: Pile, rows: &[(Row, Fate)], sealed: &Seen, passed: &Seen) -> Option<Self> {
         let (row, by_id) = (|at: usize| &rows[at].0, ById::of(rows));
         let flows = Flows::of(pile, rows, &by_id, sealed, passed);
-        let Taking { flow, lots, takers, sights } = &flows.taking;
+        let Taking { flow, lots, takers, sights, past_sets } = &flows.taking;
         let sees_any = |taker: usize, keys: &BTreeSet<_>| {
             sights[taker].iter().any(|it| keys.range(it.0..=it.1).next().is_some())
         };
@@ -112,11 +129,17 @@ impl Plan {
 
         let is_set = |at: &usize| rows[*at].1 == Fate::Counts && row(*at).kind == Kind::Set;
         let sets = Vec::from_iter((0..rows.len()).filter(is_set).filter(|at| sealed.has(row(*at).dot)));
-        let largest_set = sets.iter().copied().max_by_key(|at| (row(*at).amount, row(*at).dot));
-        let sealed_amount = largest_set.map_or(0, |at| row(at).amount);
+        let stack_of = |at: usize| usize::from(past_sets.contains(&at));
+        let mut stacks = [0, 1].map(|nth| {
+            let rivals = sets.iter().copied().filter(|at| stack_of(*at) == nth);
+            let largest = rivals.max_by_key(|at| (row(*at).amount, row(*at).dot));
+            Stack { largest, amount: largest.map_or(0, |at| row(at).amount), ..Stack::default() }
+        });
+        let sealed_amounts = stacks.each_ref().map(|it| it.amount);
         // Whoever has seen a set has seen the smaller ones.
-        let is_sealed =
-            |at: usize| if is_set(&at) { row(at).amount <= sealed_amount } else { sealed.has(row(at).dot) };
+        let is_sealed = |at: usize| {
+            if is_set(&at) { row(at).amount <= sealed_amounts[stack_of(at)] } else { sealed.has(row(at).dot) }
+        };
         let mut unsealed = keys_of(&|at| !is_sealed(at));
         let stays = |taker: usize, unsealed: &BTreeSet<_>| {
             let at = takers[taker];
@@ -141,11 +164,11 @@ impl Plan {
 
         let mut plan = Self::default();
         plan.summed.extend(takers.iter().zip(&staying).filter(|it| !it.1).map(|it| it.0));
-        let (mut taken_of_sets, mut contested_amount) = (0, 0);
         for (lot, &at) in lots.iter().enumerate() {
             let (state, amount) = (flows.state(at), row(at).amount);
-            let mut taken = 0;
-            if state == State::Served && !unsealed.contains(&taking::key_of(row(at))) {
+            let (stack, mut taken) = (&mut stacks[stack_of(at)], 0);
+            let is_unsealed = flow.keys(lot).iter().any(|key| unsealed.contains(key));
+            if state == State::Served && !is_unsealed {
                 for (taker, share) in flow.users(lot) {
                     taken += share;
                     plan.advance += if staying[taker] { share } else { 0 };
@@ -153,11 +176,11 @@ impl Plan {
                 }
             }
             match (is_set(&at), state) {
-                (true, State::UsedUp) => plan.used_set = amount.min(sealed_amount),
-                (true, State::Contested) => contested_amount = amount,
-                (true, State::Served) => taken_of_sets += taken,
+                (true, State::UsedUp) => stack.used = amount.min(stack.amount),
+                (true, State::Contested) => stack.contested = amount,
+                (true, State::Served) => stack.taken += taken,
                 _ if row(at).id == EditId::SUM => plan.summed.push(at),
-                _ if state == State::Contested || unsealed.contains(&taking::key_of(row(at))) => {}
+                _ if state == State::Contested || is_unsealed => {}
                 _ => {
                     plan.summed.push(at);
                     plan.left.extend(
@@ -166,11 +189,12 @@ impl Plan {
                 }
             }
         }
-        let is_contested = |at: &usize| (plan.used_set + 1..=contested_amount).contains(&row(*at).amount);
+        let is_contested = |at: &usize| {
+            let stack = &stacks[stack_of(*at)];
+            (stack.used + 1..=stack.contested).contains(&row(*at).amount)
+        };
         plan.summed.extend(sets.iter().filter(|at| !is_contested(at)));
-        let is_served = sealed_amount > plan.used_set.max(contested_amount);
-        plan.served_set = largest_set.filter(|_| is_served).map(|at| (at, taken_of_sets));
-        Some(plan)
+        Some(Self { stacks, ..plan })
     }
 
     /// `home` is the dot of the seal, which the rows without a dot of their own get.
@@ -240,18 +264,21 @@ impl Plan {
             (flagged(made(role, dot, Kind::Decrease, 0, -amount)), Some(binding))
         };
         summed.add(Row { id: EditId::SUM, ..made(Role::Anchor, home, Kind::Add, 0, 0) });
-        // A set stays as the rival of concurrent ones. This decrease falls short, so that the set is still exhausted.
-        if self.used_set > 0 {
-            summed.add(Row { id: EditId::SUM, ..made(Role::UsedSet, home, Kind::Set, 0, self.used_set) });
-            summed.rows.push(decrease(Role::TakenBack, home, self.used_set + 1, Some(EditId::SUM)));
+        // A set stays as the rival of concurrent ones. One decrease falls short, so that the sets are still exhausted.
+        let stacks = || self.stacks.iter().zip([(Role::UsedSet, 0), (Role::UsedPastSet, PAST_PLACE)]);
+        for (stack, (role, place)) in stacks().filter(|it| it.0.used > 0) {
+            summed.add(Row { id: EditId::SUM, ..made(role, home, Kind::Set, place, stack.used) });
         }
-        let served_set = self.served_set.map(|(at, taken)| (rows[at].0, taken));
-        if let Some((set, taken)) = served_set {
-            summed.add(made(Role::LargestSet, set.dot, Kind::Set, 0, set.amount));
-            summed.rows.extend((taken > 0).then(|| decrease(Role::Debt, set.dot, taken, None)));
+        let used: i64 = self.stacks.iter().map(|it| it.used).sum();
+        summed.rows.extend((used > 0).then(|| decrease(Role::TakenBack, home, used + 1, Some(EditId::SUM))));
+        for (stack, (_, place)) in stacks() {
+            let Some(set) = stack.served_set().map(|at| rows[at].0) else { continue };
+            summed.add(made(Role::LargestSet, set.dot, Kind::Set, place, set.amount));
+            summed.rows.extend((stack.taken > 0).then(|| decrease(Role::Debt, set.dot, stack.taken, None)));
         }
+        let served_sets = self.stacks.iter().filter_map(Stack::served_set).map(|at| rows[at].0.dot);
         // No exhausted decrease has seen the dot of a served increase.
-        let served = self.left.iter().map(|it| it.0).chain(served_set.map(|it| it.0.dot));
+        let served = self.left.iter().map(|it| it.0).chain(served_sets);
         if let Some(dot) = served.min().filter(|_| self.advance > 0) {
             summed.add(made(Role::Advance, dot, Kind::Add, 1, self.advance));
             summed.advance =

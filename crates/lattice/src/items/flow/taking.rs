@@ -3,11 +3,13 @@
 //! An add is one lot, with the key of each of its copies.
 //!
 //! Concurrent sets are layers. Each adds what it has above the next smaller, and whoever has seen one has seen all below it.
+//! The sets that a checkout has [kept](super::carry) are a stack of their own, since a set has no rival in another round.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::{SmallVec, smallvec};
 
+use super::carry::is_set_of_past_round;
 use super::network::{Flow, Key, Keys, Sight};
 use crate::items::count::{Context, Effect, Fate};
 use crate::items::row::{Kind, Row};
@@ -15,6 +17,8 @@ use crate::{EditId, Origin};
 
 /// No row has a dot of this origin.
 const LAYERS: u64 = Origin::RETIRED.0;
+/// Where the layers of past rounds start in that chain. It is above every amount.
+const PAST_LAYERS: u64 = 1 << 63;
 
 pub(in crate::items) struct Taking {
     pub flow: Flow,
@@ -22,13 +26,12 @@ pub(in crate::items) struct Taking {
     pub lots: Vec<usize>,
     pub takers: Vec<usize>,
     pub sights: Vec<Sight>,
+    /// The sets of past rounds, with all their copies.
+    pub past_sets: BTreeSet<usize>,
 }
 
-pub(in crate::items) fn key_of(row: &Row) -> Key {
-    match row.kind {
-        Kind::Set => (LAYERS, row.amount as u64, 0),
-        _ => (row.dot.origin.0, row.dot.number, row.part),
-    }
+pub(in crate::items) fn key_of(add: &Row) -> Key {
+    (add.dot.origin.0, add.dot.number, add.part)
 }
 
 fn is_standing(fate: Fate) -> bool {
@@ -56,18 +59,25 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
         flow.add_lot(Keys::from_iter(copies.map(key_of)), row.amount);
         lots.push(at);
     }
-    let mut sets = Vec::from_iter(of(Kind::Set).filter(speaks));
-    sets.sort_by_key(|at| rows[*at].0.amount);
-    sets.dedup_by_key(|at| rows[*at].0.amount);
-    let mut below = 0;
-    for at in sets {
-        let amount = rows[at].0.amount;
-        flow.add_lot(smallvec![key_of(&rows[at].0)], amount - std::mem::replace(&mut below, amount));
-        lots.push(at);
+    let copies = |at: usize| with_id(rows[at].0.id).filter(move |it| rows[*it].0.is_copy_of(&rows[at].0));
+    let past = of(Kind::Set).filter(|at| is_set_of_past_round(&rows[*at].0));
+    let past_sets = BTreeSet::from_iter(past.flat_map(|at| copies(at).chain([at])));
+    let stacks = [(0, false), (PAST_LAYERS, true)].map(|(base, is_past)| {
+        let mut sets = Vec::from_iter(of(Kind::Set).filter(|at| past_sets.contains(at) == is_past));
+        sets.sort_by_key(|at| rows[*at].0.amount);
+        (base, sets)
+    });
+    for (base, sets) in &stacks {
+        let (mut layers, mut below) = (Vec::from_iter(sets.iter().copied().filter(speaks)), 0);
+        layers.dedup_by_key(|at| rows[*at].0.amount);
+        for at in layers {
+            let amount = rows[at].0.amount;
+            let key = (LAYERS, base | amount as u64, 0);
+            flow.add_lot(smallvec![key], amount - std::mem::replace(&mut below, amount));
+            lots.push(at);
+        }
     }
     let origins = BTreeSet::from_iter(of(Kind::Add).map(|at| rows[at].0.dot.origin));
-    let mut all_sets = Vec::from_iter(of(Kind::Set).map(|at| &rows[at].0));
-    all_sets.sort_by_key(|it| it.amount);
     let range = |chain, after: u64, last| ((chain, after + 1, 0), (chain, last, u8::MAX));
     for at in of(Kind::Decrease).filter(speaks) {
         let (row, mut sight) = (&rows[at].0, Sight::new());
@@ -85,8 +95,10 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
                 let adds = with_id(id).filter(speaks).map(|it| &rows[it].0).filter(|it| it.kind == Kind::Add);
                 ranges.extend(adds.map(|it| (key_of(it), key_of(it))));
             }
-            let top = all_sets.iter().rfind(|it| cx.covers(binding, it));
-            ranges.extend(top.map(|it| range(LAYERS, 0, it.amount as u64)));
+            for (base, sets) in &stacks {
+                let top = sets.iter().map(|at| &rows[*at].0).rfind(|it| cx.covers(binding, it));
+                ranges.extend(top.map(|it| range(LAYERS, *base, base | it.amount as u64)));
+            }
             sight.extend(ranges.into_iter().filter(|it| it.0 <= it.1));
         }
         let own = with_id(row.id).map(|it| &rows[it].0);
@@ -102,7 +114,7 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
         flow.add_taker(sight, row.amount.saturating_neg());
         takers.push(at);
     }
-    Taking { flow, lots, takers, sights }
+    Taking { flow, lots, takers, sights, past_sets }
 }
 
 /// Of the rows that count.

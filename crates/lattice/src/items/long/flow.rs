@@ -74,9 +74,11 @@ impl Tally {
     /// `touched` has the rows whose fates were set since the last call, if there was a flow.
     pub(super) fn follow_with_flow(&mut self, source: Source, mut touched: Touched) {
         let known = self.flow.take().filter(|_| touched.len() <= self.standing.len());
-        let is_by_flow = self.rule() == Some(Rule::Flow);
-        self.odd_effect = (is_by_flow && self.has_odd_row).then(|| self.flow_anew(source));
-        if !is_by_flow || self.has_odd_row {
+        let may_have_two_stacks = self.has_past_set && self.sets.len() > 1;
+        let is_by_flow = self.rule().map_or(may_have_two_stacks, |it| it == Rule::Flow);
+        let is_odd = self.has_odd_row || may_have_two_stacks;
+        self.odd_effect = (is_by_flow && is_odd).then(|| self.flow_anew(source));
+        if !is_by_flow || is_odd {
             return;
         }
         let mut flow = known.unwrap_or_else(|| {
