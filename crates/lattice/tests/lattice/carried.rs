@@ -347,3 +347,43 @@ fn a_set_that_a_checkout_has_kept_is_no_rival_of_a_set_of_the_next_round() {
     };
     assert_eq!([true, false].map(milk_after_checkout), [5, 5]);
 }
+
+/// Ann adds 4 at east, and then sets 3 and decreases at west. Bob's 5 and Cy's 6 are rivals of each other alone.
+#[test]
+fn kept_sets_stay_apart_in_a_long_item_and_in_its_sum() {
+    for (by, is_add_early, left_of_add) in [(-9, true, 0), (-9, false, 0), (-5, true, 2), (-5, false, 2)] {
+        for changes in [0, 40, 1000] {
+            let [mut west, mut east, mut north, mut south] = [1, 2, 3, 4].map(Replica::list_of_format_6);
+            let (mut ann, set) = (Token::default(), |quantity| Edit::Set { item: "milk", quantity });
+            let add = send(&mut east, &change(1, 4), &mut ann).unwrap();
+            send(&mut west, &sealed(2, &[set(3)]), &mut ann);
+            send(&mut west, &change(3, by), &mut ann);
+            assert_eq!(check_out(&mut west), 0);
+
+            is_add_early.then(|| west.apply(&add));
+            west.apply(&north.plain(set(5)));
+            (0..changes).for_each(|nth| _ = west.plain(Edit::Change { item: "milk", by: [2, -1][nth % 2] }));
+            (0..3).for_each(|_| _ = west.collect(256));
+            assert!(west.bytes().len() < 8 << 10, "{} bytes", west.bytes().len());
+            west.reload();
+            (!is_add_early).then(|| west.apply(&add));
+            let rest = left_of_add + changes as i64 / 2;
+            assert_eq!(west.shown().quantity("milk"), 5 + rest, "{by} {is_add_early} {changes}");
+            west.apply(&south.plain(set(6)));
+            assert_eq!((check_out(&mut west), west.shown().quantity("milk")), (6 + rest, 0));
+        }
+    }
+}
+
+/// Ann sets 3 at west, and then decreases by 4. The checkout lacks Bob's 5, which she has read.
+#[test]
+fn a_decrease_takes_only_its_rest_from_a_late_set_that_it_saw() {
+    let [mut west, mut east] = [1, 2].map(Replica::list_of_format_6);
+    let (bobs, mut ann) = (east.plain(Edit::Set { item: "milk", quantity: 5 }), Token::default());
+    send(&mut west, &sealed(1, &[Edit::Set { item: "milk", quantity: 3 }]), &mut ann);
+    ann.join(&east.read(Token::default()).unwrap());
+    send(&mut west, &change(2, -4), &mut ann);
+    assert_eq!(check_out(&mut west), 0);
+    west.apply(&bobs);
+    assert_eq!(west.shown().quantity("milk"), 4);
+}
