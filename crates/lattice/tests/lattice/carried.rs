@@ -348,15 +348,15 @@ fn a_set_that_a_checkout_has_kept_is_no_rival_of_a_set_of_the_next_round() {
     assert_eq!([true, false].map(milk_after_checkout), [5, 5]);
 }
 
-/// Ann adds 4 at east, and then sets 3 and decreases at west. Bob's 5 and Cy's 6 are rivals of each other alone.
+/// Ann sets 3 at west, adds 4 at east, and decreases at west. Bob's 5 and Cy's 6 are rivals of each other alone.
 #[test]
 fn kept_sets_stay_apart_in_a_long_item_and_in_its_sum() {
     for (by, is_add_early, left_of_add) in [(-9, true, 0), (-9, false, 0), (-5, true, 2), (-5, false, 2)] {
         for changes in [0, 40, 1000] {
             let [mut west, mut east, mut north, mut south] = [1, 2, 3, 4].map(Replica::list_of_format_6);
             let (mut ann, set) = (Token::default(), |quantity| Edit::Set { item: "milk", quantity });
-            let add = send(&mut east, &change(1, 4), &mut ann).unwrap();
-            send(&mut west, &sealed(2, &[set(3)]), &mut ann);
+            send(&mut west, &sealed(1, &[set(3)]), &mut ann);
+            let add = send(&mut east, &change(2, 4), &mut ann).unwrap();
             send(&mut west, &change(3, by), &mut ann);
             assert_eq!(check_out(&mut west), 0);
 
@@ -385,5 +385,21 @@ fn a_decrease_takes_only_its_rest_from_a_late_set_that_it_saw() {
     send(&mut west, &change(2, -4), &mut ann);
     assert_eq!(check_out(&mut west), 0);
     west.apply(&bobs);
+    assert_eq!(west.shown().quantity("milk"), 4);
+}
+
+/// Bob's set has seen Ann's decrease at north, and not her set.
+#[test]
+fn a_kept_set_whose_decrease_is_removed_is_a_rival_again() {
+    let ([mut west, mut east, mut north], mut ann) =
+        ([1, 2, 3].map(Replica::list_of_format_6), Token::default());
+    send(&mut east, &sealed(1, &[Edit::Add { item: "tea", quantity: 1 }]), &mut ann);
+    send(&mut west, &sealed(2, &[Edit::Set { item: "milk", quantity: 3 }]), &mut ann);
+    west.apply(&send(&mut north, &change(3, -9), &mut ann).unwrap());
+    let bobs = north.plain(Edit::Set { item: "milk", quantity: 5 });
+    assert_eq!(check_out(&mut west), 0);
+    west.apply(&bobs);
+    assert_eq!(west.shown().quantity("milk"), 5);
+    west.plain(Edit::Change { item: "milk", by: -1 });
     assert_eq!(west.shown().quantity("milk"), 4);
 }

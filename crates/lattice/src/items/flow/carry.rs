@@ -12,7 +12,7 @@ use super::taking::{self, Taking};
 use crate::EditId;
 use crate::items::binding::Notes;
 use crate::items::carry::{is_carried, waits};
-use crate::items::count::Fate;
+use crate::items::count::{Context, Fate};
 use crate::items::pile::{Judged, Pile};
 use crate::items::row::{Kind, Row, edit_of};
 use crate::items::sum::is_made;
@@ -29,6 +29,19 @@ pub(super) const PAST_PLACE: u64 = 1;
 #[inline]
 pub(in crate::items) fn is_set_of_past_round(row: &Row) -> bool {
     row.kind == Kind::Set && if is_made(row) { row.place == PAST_PLACE } else { is_kept(row) }
+}
+
+/// The standing sets of past rounds, with all their copies. None once removals have taken every kept decrease that saw one.
+/// Nothing uses them up then, so they show, and are rivals like any others.
+pub(super) fn past_sets(cx: Context, rows: &[(Row, Fate)]) -> BTreeSet<usize> {
+    let standing = || (0..rows.len()).filter(|at| rows[*at].1 != Fate::Spent).map(|at| (at, &rows[at].0));
+    let mut sets = BTreeSet::new();
+    for (at, set) in standing().filter(|it| is_set_of_past_round(it.1)) {
+        sets.extend(standing().filter(|it| it.0 == at || it.1.is_copy_of(set)).map(|it| it.0));
+    }
+    let takers = || standing().map(|it| it.1).filter(|it| it.kind == Kind::Decrease && is_kept(it));
+    let is_taken = |set: &Row| is_made(set) || takers().any(|by| cx.covers(by.binding, set));
+    if sets.iter().any(|at| is_taken(&rows[*at].0)) { sets } else { BTreeSet::new() }
 }
 
 /// The pile's rows once all that is agreed is bought, if they change.

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::carry::{PAST_PLACE, exhausted};
+use super::carry::{PAST_PLACE, exhausted, past_sets};
 use super::seal;
 use super::taking::{self, Taking};
 use crate::items::binding::{NewBinding, Order};
@@ -86,6 +86,7 @@ struct Plan {
     advance: i64,
     /// The sets of this round, and those of past ones.
     stacks: [Stack; 2],
+    has_past_sets: bool,
 }
 
 /// The sealed sets that are each other's rivals.
@@ -112,7 +113,7 @@ impl Plan {
     fn of(pile: Pile, rows: &[(Row, Fate)], sealed: &Seen, passed: &Seen) -> Option<Self> {
         let (row, by_id) = (|at: usize| &rows[at].0, ById::of(rows));
         let flows = Flows::of(pile, rows, &by_id, sealed, passed);
-        let Taking { flow, lots, takers, sights, past_sets } = &flows.taking;
+        let Taking { flow, lots, takers, sights, past_sets: past } = &flows.taking;
         let sees_any = |taker: usize, keys: &BTreeSet<_>| {
             sights[taker].iter().any(|it| keys.range(it.0..=it.1).next().is_some())
         };
@@ -129,7 +130,7 @@ impl Plan {
 
         let is_set = |at: &usize| rows[*at].1 == Fate::Counts && row(*at).kind == Kind::Set;
         let sets = Vec::from_iter((0..rows.len()).filter(is_set).filter(|at| sealed.has(row(*at).dot)));
-        let stack_of = |at: usize| usize::from(past_sets.contains(&at));
+        let stack_of = |at: usize| usize::from(past.contains(&at));
         let mut stacks = [0, 1].map(|nth| {
             let rivals = sets.iter().copied().filter(|at| stack_of(*at) == nth);
             let largest = rivals.max_by_key(|at| (row(*at).amount, row(*at).dot));
@@ -194,7 +195,7 @@ impl Plan {
             (stack.used + 1..=stack.contested).contains(&row(*at).amount)
         };
         plan.summed.extend(sets.iter().filter(|at| !is_contested(at)));
-        Some(Self { stacks, ..plan })
+        Some(Self { stacks, has_past_sets: !past.is_empty(), ..plan })
     }
 
     /// `home` is the dot of the seal, which the rows without a dot of their own get.
@@ -266,7 +267,9 @@ impl Plan {
         summed.add(Row { id: EditId::SUM, ..made(Role::Anchor, home, Kind::Add, 0, 0) });
         // A set stays as the rival of concurrent ones. One decrease falls short, so that the sets are still exhausted.
         let stacks = || self.stacks.iter().zip([(Role::UsedSet, 0), (Role::UsedPastSet, PAST_PLACE)]);
-        for (stack, (role, place)) in stacks().filter(|it| it.0.used > 0) {
+        // That of past rounds stays even if it is of nothing, in place of the kept decreases that set those apart.
+        let stays = |stack: &Stack, place| stack.used > 0 || place == PAST_PLACE && self.has_past_sets;
+        for (stack, (role, place)) in stacks().filter(|(stack, (_, place))| stays(stack, *place)) {
             summed.add(Row { id: EditId::SUM, ..made(role, home, Kind::Set, place, stack.used) });
         }
         let used: i64 = self.stacks.iter().map(|it| it.used).sum();
@@ -330,10 +333,11 @@ impl Flows {
                 && copies(*at).any(|it| seal::has_seen_all(pile.cx, &it, sealed))
         };
         let late = BTreeSet::from_iter(open.iter().copied().filter(is_late));
+        let past = past_sets(pile.cx, rows);
         let without = |left_out: &BTreeSet<usize>| {
             let mut rows = rows.to_vec();
             left_out.iter().for_each(|at| rows[*at].1 = Fate::Spent);
-            taking::take(pile.cx, &rows)
+            taking::take_with(pile.cx, &rows, past.clone())
         };
         let taking = without(&late);
         let used_up = if open == late { exhausted(&taking) } else { exhausted(&without(&open)) };

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::{SmallVec, smallvec};
 
-use super::carry::is_set_of_past_round;
+use super::carry::past_sets;
 use super::network::{Flow, Key, Keys, Sight};
 use crate::items::count::{Context, Effect, Fate};
 use crate::items::row::{Kind, Row};
@@ -40,6 +40,10 @@ fn is_standing(fate: Fate) -> bool {
 
 /// The order is that of the dots, so that every replica shares the lots out alike.
 pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
+    take_with(cx, rows, past_sets(cx, rows))
+}
+
+pub(super) fn take_with(cx: Context, rows: &[(Row, Fate)], past_sets: BTreeSet<usize>) -> Taking {
     let mut order = Vec::from_iter((0..rows.len()).filter(|at| is_standing(rows[*at].1)));
     order.sort_by_key(|at| (rows[*at].0.dot, rows[*at].0.part));
     let of = |kind| order.iter().copied().filter(move |at| rows[*at].0.kind == kind);
@@ -59,9 +63,6 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
         flow.add_lot(Keys::from_iter(copies.map(key_of)), row.amount);
         lots.push(at);
     }
-    let copies = |at: usize| with_id(rows[at].0.id).filter(move |it| rows[*it].0.is_copy_of(&rows[at].0));
-    let past = of(Kind::Set).filter(|at| is_set_of_past_round(&rows[*at].0));
-    let past_sets = BTreeSet::from_iter(past.flat_map(|at| copies(at).chain([at])));
     let stacks = [(0, false), (PAST_LAYERS, true)].map(|(base, is_past)| {
         let mut sets = Vec::from_iter(of(Kind::Set).filter(|at| past_sets.contains(at) == is_past));
         sets.sort_by_key(|at| rows[*at].0.amount);

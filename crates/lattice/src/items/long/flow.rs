@@ -74,9 +74,8 @@ impl Tally {
     /// `touched` has the rows whose fates were set since the last call, if there was a flow.
     pub(super) fn follow_with_flow(&mut self, source: Source, mut touched: Touched) {
         let known = self.flow.take().filter(|_| touched.len() <= self.standing.len());
-        let may_have_two_stacks = self.has_past_set && self.sets.len() > 1;
-        let is_by_flow = self.rule().map_or(may_have_two_stacks, |it| it == Rule::Flow);
-        let is_odd = self.has_odd_row || may_have_two_stacks;
+        let is_by_flow = self.rule() == Some(Rule::Flow);
+        let is_odd = self.has_odd_row || self.has_past_set && self.sets.len() > 1;
         self.odd_effect = (is_by_flow && is_odd).then(|| self.flow_anew(source));
         if !is_by_flow || is_odd {
             return;
