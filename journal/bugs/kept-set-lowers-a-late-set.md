@@ -8,10 +8,26 @@ That `set` arrived in the next round, and the item showed 11,728,116: the differ
 [keeps its exhausted group](../sums-and-checkouts-in-a-flow.md#checkout-and-erase), the first `set` too. A kept add and its decrease cancel out whatever comes later. But sets are layers: the kept one is still
 the lowest layer of any later rival, and the decrease takes that layer. If the other item's edit reaches the checkout, the group is spent, and the late `set` shows in full.
 
-**Which is right.** The lower quantity is what the item would show with no checkout at all, and [the API](../../docs/api.md#decreases) says that receipts and list add up to that.
-But it also says that after a checkout a decrease takes only from adds that it saw and the checkout lacked. And an edit of tea should not decide the milk. So the checker was left as it is, and can report this in any run with auditors.
+**Which is right.** The lower quantity is what the item would show with no checkout at all, and [the API](../../docs/api.md#decreases) said that receipts and list add up to that.
+But that never held for concurrent sets: if a receipt has one, the other shows in full in the next round. The API now says so. It also says that after a checkout a decrease takes only from adds that it saw and the checkout lacked.
+And an edit of tea should not decide the milk. So the checker was left as it is.
 
-**Open, and no fix was tried.** Kept sets could be layers of their own, apart from sets that no kept decrease has seen. That changes the count in `flow/taking.rs`, the long tally, sums, and the oracle in `world.rs`.
-It changes what a claim sees, so once format 6 is released it needs a new format.
+**Fix, in format 6.** The kept sets are a stack of layers of their own, and the sets of the new round another. A kept decrease that saw a late set takes from that only what the kept rows do not cover.
+A sum keeps a rival for each stack, and tells them apart by their places.
 
-**Test.** `known_issue_a_set_that_a_checkout_has_kept_lowers_a_set_of_the_next_round`.
+| Rule | Result |
+|---|---|
+| A late set joins the kept stack if a kept decrease saw it | Not built. That set and a rival which no decrease saw would add up |
+| One stack, in which a kept set gives only the layers above the largest new set | Not built. A late set then moves a kept decrease onto other adds, which a sum has forgotten. And the exhausted group could show something after the next checkout |
+| Two stacks, always | Built first. But a `set 5` that has seen the kept decrease, and not the kept `set 3`, would show 8 |
+| **Two stacks, while a kept decrease stands that saw a kept set** | That shows 5. A sum keeps a set of the past stack, if need be of nothing, in place of those decreases |
+
+**Tests.** `a_set_that_a_checkout_has_kept_is_no_rival_of_a_set_of_the_next_round`, and the three after it in `carried.rs`. Both oracles, `matching.rs` and `promises.rs`, now have two stacks too.
+With only the first changed, seed 7271 of `an_awaited_edit_that_is_repeated_under_a_newer_token` failed: it showed 5, where the second still demanded the lowered 3.
+
+**Cost.** The long tally's network has one stack. So a long item that has a kept set is counted from nothing at each edit, while several of its sets count. That was not measured.
+
+**What is left**, by reasoning and without a test:
+
+- A second checkout that keeps sets puts them in the same stack as those of the first. A decrease of the second round may then take more of a late add that it saw, though no more than with no checkouts.
+- If several decreases used up a kept set, and a removal takes some of them but not the set, what they had taken shows again beside a late set. A kept add does the same.

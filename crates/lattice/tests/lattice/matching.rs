@@ -6,7 +6,7 @@ use crate::oracle::{Edit, EditKey, Op, Oracle};
 
 pub struct Matching<'e, 'a> {
     /// Of each unit, the edits that give it. A unit of a set is given by every set that is large enough,
-    /// among the kept sets or among the others. They are apart while a kept decrease that saw a kept set stands.
+    /// among those of past rounds or among the others.
     units: Vec<Vec<&'e Edit<'a>>>,
     /// Each decrease, with the units that it has seen.
     decreases: Vec<(&'e Edit<'a>, Vec<usize>)>,
@@ -26,15 +26,9 @@ impl<'e, 'a> Matching<'e, 'a> {
         let sets = || edits().filter(|it| matches!(it.op, Op::Set(_)));
         let adds = edits().filter(|it| matches!(it.op, Op::Change(1..)));
         let mut units = Vec::from_iter(adds.flat_map(|it| (0..amount(it)).map(move |_| vec![it])));
-        let is_kept = |it: &Edit| oracle.kept.contains(&it.key());
-        let has_taken = |by: &Edit| {
-            let copies = by.copies.iter().copied().filter(|it| oracle.bought.has(it.dot)).collect();
-            let kept = Edit { copies, ..*by };
-            sets().any(|it| is_kept(it) && oracle.has_seen(&kept, it))
-        };
-        let are_apart = edits().any(|it| it.is_decrease() && is_kept(it) && has_taken(it));
+        let past = oracle.past_sets(&Vec::from_iter(edits()));
         for is_past in [false, true] {
-            let rivals = || sets().filter(move |it| (are_apart && is_kept(it)) == is_past);
+            let rivals = || sets().filter(|it| past.contains(&it.key()) == is_past);
             for nth in 0..rivals().map(amount).max().unwrap_or(0) {
                 units.push(rivals().filter(|it| amount(it) > nth).collect());
             }

@@ -13,12 +13,15 @@ use crate::oracle::Op;
 const MAX_STATES: usize = 300;
 const MAX_DECREASES: usize = 8;
 
+/// An edit, and whether it is a set of a past round. Those are rivals only of each other.
+pub type Step = (Op, bool);
+
 /// The most of the [`quantities`], if only the decreases must follow what they have seen.
 ///
 /// Some order that comes to the most has a last stop at zero, and all the increases after that. So it tries each set of
 /// decreases as those after the stop, with all the increases that no other has seen.
-pub fn most(ops: &[Op], follows: impl Fn(usize, usize) -> bool) -> Option<i64> {
-    let (increases, decreases): (Vec<_>, Vec<_>) = (0..ops.len()).partition(|at| ops[*at].is_increase());
+pub fn most(ops: &[Step], follows: impl Fn(usize, usize) -> bool) -> Option<i64> {
+    let (increases, decreases): (Vec<_>, Vec<_>) = (0..ops.len()).partition(|at| ops[*at].0.is_increase());
     if decreases.len() > MAX_DECREASES {
         return None;
     }
@@ -32,22 +35,27 @@ pub fn most(ops: &[Op], follows: impl Fn(usize, usize) -> bool) -> Option<i64> {
         };
         let all = || increases.iter().chain(&decreases).copied();
         let order = all().filter(|at| is_early(*at)).chain(all().filter(|at| !is_early(*at)));
-        order.fold((0, 0), |state, at| after(state, ops[at])).0
+        order.fold((0, [0; 2]), |state, at| after(state, ops[at])).0
     };
     (0..1 << decreases.len()).map(quantity).max()
 }
 
-/// The quantity and the largest set, after one more edit.
-fn after((quantity, largest): (i64, i64), op: Op) -> (i64, i64) {
+/// The quantity and the largest set of each sort, after one more edit.
+fn after((quantity, mut largest): (i64, [i64; 2]), (op, is_past): Step) -> (i64, [i64; 2]) {
     match op {
         Op::Change(by) => ((quantity + by).max(0), largest),
-        Op::Set(to) => (quantity + (to - largest).max(0), to.max(largest)),
+        Op::Set(to) => {
+            let rival = &mut largest[usize::from(is_past)];
+            let above = (to - *rival).max(0);
+            *rival += above;
+            (quantity + above, largest)
+        }
         _ => unreachable!("only these have a quantity"),
     }
 }
 
 /// None if there are too many orders to try. `follows` says whether its first edit has seen its second.
-pub fn quantities(ops: &[Op], follows: impl Fn(usize, usize) -> bool) -> Option<BTreeSet<i64>> {
+pub fn quantities(ops: &[Step], follows: impl Fn(usize, usize) -> bool) -> Option<BTreeSet<i64>> {
     let all = || 0..ops.len();
     if ops.len() > 64 {
         return None;
@@ -55,7 +63,7 @@ pub fn quantities(ops: &[Op], follows: impl Fn(usize, usize) -> bool) -> Option<
     let earlier = all().map(|at| all().filter(|it| follows(at, *it)).map(|it| 1 << it).sum());
     let earlier: Vec<u64> = earlier.collect();
     // The edits so far, their quantity, and their largest set.
-    let mut states = BTreeSet::from([(0_u64, 0, 0)]);
+    let mut states = BTreeSet::from([(0_u64, 0, [0; 2])]);
     for _ in ops {
         let mut next = BTreeSet::new();
         for (done, quantity, largest) in states {
