@@ -24,6 +24,7 @@ A sum keeps a rival for each stack, and tells them apart by their places.
 
 **Tests.** `a_set_that_a_checkout_has_kept_is_no_rival_of_a_set_of_the_next_round`, and the three after it in `carried.rs`. Both oracles, `matching.rs` and `promises.rs`, now have two stacks too.
 With only the first changed, seed 7271 of `an_awaited_edit_that_is_repeated_under_a_newer_token` failed: it showed 5, where the second still demanded the lowered 3.
+The twin of `sums.rs` agreed in 150,000 more histories, and seeds 0 to 3999 pass.
 
 **Cost.** The long tally's network has one stack. So a long item that has a kept set is counted from nothing at each edit, while several of its sets count. That was not measured.
 
