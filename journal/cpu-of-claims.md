@@ -82,10 +82,10 @@ since a later run, with leaders placed at once and all three sets, had 163.
 **Why two sets are not kept.** They change the simulator's traces, and some of the seeds 1,500 to 2,999 then failed. The first 1,500 had passed with the first version. Run these on `kept/claims-owed-answers`:
 
 - `trellis-sim --seed 2588`: an acknowledged edit is missing. Holes took it from all five logs and no store had it, and `excuse_edit` ran for it. So the excuse seems to fall short, and not the store.
-- `trellis-sim --seed 2004`: while a seat moves, "a sound disk would refuse a word". It was not looked into, and an owed answer may be its cause.
+- `trellis-sim --seed 2004`: while a seat moves, "a sound disk would refuse a word". It failed only before the branch's last rebase.
 - `OFF=1 trellis-sim --seed 2626`, which has no owed answers: after leaps of the clocks and an accepted loss, a claim with a fresh id gets `id_expired` until the check gives up.
 
-Neither set touches ids, salvage or the checker, so the first and the last are probably older faults that a new order of events has met. None has been traced to its cause. All three seeds pass without the two sets.
+All are older faults that a new order of events has met: [the first](bugs/two-shown-copies-passed-for-safe.md) of the simulator, and [the second](bugs/corruption-in-a-left-shard-refused-a-vouch.md) and [the third](bugs/monotonic-leap-barred-new-ids.md) of the store. All three seeds pass without the two sets.
 
 ## Not built
 

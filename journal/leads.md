@@ -93,4 +93,4 @@ Every shard ordered, and reported lost edits that nobody accepted. It was not tr
 ## A probe whose id stayed expired
 
 **Seen:** in seed 75 `--with holes,total-loss,rot,early-acceptance` on `c06be69c`, the only failure of 1,000, the claim that probes for order after an accepted loss got `id_expired` until its time ran out.
-Its last attempts all had one id. It was not traced. Its trace is the same without [spare rows](spare-rows.md).
+Its last attempts all had one id. That was [a leap of a monotonic clock](bugs/monotonic-leap-barred-new-ids.md). Its trace is the same without [spare rows](spare-rows.md).

@@ -32,6 +32,9 @@ Each says what is left, and whether a fix for that has been tried.
 - [A rescue that ended after `forget` left an empty token](rescue-after-forget-left-an-empty-token.md)
 - [An outbox dropped items that were added offline](outbox-dropped-offline-items.md)
 - [A view lacked its session's add under a queued decrease](view-lacked-its-sessions-add.md)
+- [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
+- [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)
+- [Corruption in a shard that a node had left made it refuse `vouch`](corruption-in-a-left-shard-refused-a-vouch.md)
 
 ## What is left is a limit
 

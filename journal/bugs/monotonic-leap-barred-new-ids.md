@@ -1,0 +1,23 @@
+# A leap of one monotonic clock barred new ids after a loss
+
+Found by `OFF=1 trellis-sim --seed 2626` on `kept/claims-owed-answers`. Main has the same faults. Calls fail, and nothing is lost or run twice.
+
+**How it showed.** Three monotonic clocks leapt by 116 s at 8.3 s, and a loss was accepted at 38 s. A claim whose id was made at 186.36 s got `id_expired`. That is final for the id, and the simulator kept retrying it.
+The list barred ids until 186.53 s, so a new id would have run 0.2 s later.
+
+**Cause.** There are two.
+
+1. A node keeps the regions' clocks as offsets from its uptime. Between a leap and the next tick of the mesh, it reads them as that far ahead. `ClockHistory` stores that reading as a time that most clocks have shown,
+   and takes them to run on from there until it hears a majority again. After a loss such times are barred, with a minute on each side, unless the shard still knows which ids ran then.
+   One node's leap is enough, with every wall clock right. The simulator allows for this, but the manual named only wall clocks.
+2. The simulator allows 2 s to hear the clocks again, and one node took 2.3 s. Three of its peers had leapt 0.4 s before it, so their echoes claimed to have been held for hours. That gave a round trip of zero,
+   which a link keeps for 2 s. Beside it every reading of the peer's clock looked delayed, and was dropped.
+
+Seed 75 `--with holes,total-loss,rot,early-acceptance` on `c06be69c` failed in the same way. After a leap of 170 s the list barred ids until 242.64 s, and the claim's id was from 241.26 s. Its round trips were not looked at.
+
+**Fix of the second, on `kept/seeds` and not yet on main.** An echo that was held for longer than its heartbeat has been away is not measured.
+
+**Left.** The first. No fix was tried: an operation may run under that reading, so it cannot simply be left out of the history. A partition just after a leap also outlasts the simulator's 2 s, by reading.
+
+**Tests,** on that branch. `a_node_hears_the_time_soon_after_its_leap_though_its_peers_have_just_leapt` fails without the fix. `known_issue_a_leap_of_one_monotonic_clock_bars_new_ids_after_a_loss` shows what is left,
+and `a_loss_bars_no_new_id_after_its_minute` is the same story without the leap.
