@@ -333,7 +333,8 @@ impl World {
                     && holders.iter().any(|holder| it.route.node == *holder)
                     && firsts.iter().any(|first| first.list == it.list)
             };
-            let void = |it: &Attempt| Fault::DiskDamaged {
+            // As mere damage, two such copies would still count as a safe one.
+            let void = |it: &Attempt| Fault::DiskLost {
                 node: it.route.node.clone(),
                 since_us: it.answered_us,
                 at_us: it.answered_us,
