@@ -7,7 +7,7 @@ The profile was flat, and cutting instructions by a third had gained a tenth.
 
 ## What the cost is made of
 
-Separate runs differ by 10%, so conditions were changed every six seconds within one run, and CPU was read for each thread from `/proc`. The switches and `trial.py` are on the branch `kept/trial-beat`.
+Separate runs differ by 10%, so conditions were changed every six seconds within one run, and CPU was read for each thread from `/proc`. The switches and `trial.py` are in commit `ed440830`.
 The slice ran at scale 0.25, with three workers a node, on 32 virtual cores that ran nothing else. The build was a release build with 16 codegen units. The machine's host disturbed three runs of six, and these are the other three.
 
 | Condition | µs a call | Of that, workers |
@@ -27,7 +27,7 @@ A longer beat is no remedy, since it adds up to 2 ms to every read.
 
 ## The parts of a turn
 
-A tracer on `kept/cadence-trial` times each part. Its `trial.sh BINARY 0.25 60 3` changes the switches every five seconds, on the same machine and build.
+A tracer in commit `a9c32f24` times each part. Its `trial.sh BINARY 0.25 60 3` changes the switches every five seconds, on the same machine and build.
 
 | Part, with one worker on each thread | Mean, µs | p99 |
 |---|---|---|
@@ -62,7 +62,7 @@ The plan was to have the gain of the longer beat without its waits: reads on eve
 | The last two together | 32.7, 32.9, 31.2 | 3.2; 9.1 | 156.7; 178 |
 
 At scale 0.3, with four workers, it took 31.2 and 33.6 µs as it was, 33.3 and 34.3 with 1, 32.2 and 32.4 with the fuller crew, and 30.5 and 30.4 for the last row.
-Edits' p99 was 12 to 17 ms throughout. No run had a violation. `kept/cadence-reads-first` has 2 without switches.
+Edits' p99 was 12 to 17 ms throughout. No run had a violation. Commit `5e35edd9` has 2 without switches.
 
 **Reads first takes 0.5 ms off their median and nothing off their p99, for 1.3 µs. All of it together saves 1 to 2 µs, for 5 ms of every claim.**
 The first wrong guess was that each kind's own code is what goes cold. Peers' edits took 165 µs a turn whether they ran in every turn or in every fourth. Claims' messages took 88 µs on every beat, and 159 on every second.
@@ -73,7 +73,7 @@ Sorting frames by kind was not built. It changes only the order within a turn, s
 ## When a sync ends on the beat: kept
 
 Each worker that was in its turn wrote its freed frames to all four peers by itself. That was 40% of the workers' time in the transport. One that was about to begin waited for the log's thread, which held its lock while it wrote.
-The switches are on `kept/cadence-writes`.
+The switches are in commit `fc2b9aaf`.
 
 | Scale 0.25, three times each | µs a call | A turn begins after the beat, mean; p99, µs | Handing on and writing, µs a turn |
 |---|---|---|---|

@@ -9,7 +9,7 @@ page tables. Huge pages seemed to save 2 µs, but [had been rejected](cache-miss
 
 ## The method
 
-Separate runs differ by 10%. So each node read its switches from a file, which changed every 0.5 to 2.5 s of one run, in random order (`trial.py` on the branch `kept/build-trial`).
+Separate runs differ by 10%. So each node read its switches from a file, which changed every 0.5 to 2.5 s of one run, in random order (`trial.py` in commit `8aa898a4`).
 Huge pages were split again for the conditions without them. The busy column is of the slice at scale 0.05, with the `quick` profile, on five cores.
 A call takes 50 µs there, since fixed costs weigh more. A first run of eight rounds could tell nothing apart.
 
@@ -34,7 +34,7 @@ The quiet machine had 32 cores, the release build and scale 0.25, and a call too
 | The allocator asks for them | A worker waits at each first touch. Pages that are barely used, or partly freed, cost memory |
 | Touch them ahead of use, in the background | Not built. It must guess where mimalloc goes next, and must stop it from returning memory |
 | Leave it to `khugepaged` | It scans 1.6 MB a second by default, and the setting is the machine's |
-| Copy ranges that are nearly full, in the background (`MADV_COLLAPSE`) | Built, on the branch `kept/build-huge-pages`. The allocator works and returns memory as before |
+| Copy ranges that are nearly full, in the background (`MADV_COLLAPSE`) | Built, in commit `e677f44c`. The allocator works and returns memory as before |
 
 A thread that touched one range without a pause waited this long, in four runs of 300 or 400 ranges:
 
@@ -60,7 +60,7 @@ It is not kept, since it gained nothing on the quiet machine, adds those waits, 
 
 Half of its time is one load: the link in the block that it hands out, which is cold. A stack of the blocks that were freed last avoids that load.
 It gained 1.6% at best, and nothing beside huge pages, for an allocator of our own in unsafe code. That agrees with [the earlier trial](cache-misses.md): the miss moves to whoever first uses the block.
-A third run gave 1.000 ± 0.008, but a compiler had overloaded it. The branch `kept/build-spares` has a finished version, with tests.
+A third run gave 1.000 ± 0.008, but a compiler had overloaded it. The branch commit `225aab7b` has a finished version, with tests.
 
 mimalloc 3.3 serves `mi_malloc_aligned` by a slow path, and from the next larger class, when the size's own page has no free block. Going round that gained no CPU. Its memory was not measured.
 

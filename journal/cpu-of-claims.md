@@ -59,8 +59,8 @@ A claim took 340 µs by then. Three sets of changes were built. **Only the small
 | Set | What it does | Where |
 |---|---|---|
 | Less to touch | A list remembers that it is not among the untidy ones, which spares a step a search of a tree. An operation is decoded to see whether it is a checkout only if the list is large. Frames of the order lane begin with 1 KiB, not 4. The last outcome is prefetched | kept |
-| Quiet messages | A poll, or a report that decides nothing, needs no flush and no look at the list. An acknowledgement of what is committed is dropped. A confirmed step waits for the flush, which prefetches its list | `kept/claims-quiet-messages` |
-| Owed answers | In a busy shard whose seats are all well, a follower answers its leader once for several tentative entries of other coordinators: up to 4 of the 22 messages. To Raft that is only a delay, so no format or rule changes | `kept/claims-owed-answers`, with the others and switches |
+| Quiet messages | A poll, or a report that decides nothing, needs no flush and no look at the list. An acknowledgement of what is committed is dropped. A confirmed step waits for the flush, which prefetches its list | commit `53c7d5cc` |
+| Owed answers | In a busy shard whose seats are all well, a follower answers its leader once for several tentative entries of other coordinators: up to 4 of the 22 messages. To Raft that is only a delay, so no format or rule changes | commit `6108112b`, with the others and switches |
 
 `scripts/profile work --scale 0.03`, quick builds, on six cores of a busy machine. The second row divides the ordered work by that of reads and edits, to take out the machine's speed.
 
@@ -79,7 +79,7 @@ since a later run, with leaders placed at once and all three sets, had 163.
 
 **A wrong first version** put answers off in quiet shards too. That saves nothing, since the answer leaves alone at the next chores, and seven stories that wait for that answer went otherwise.
 
-**Why two sets are not kept.** They change the simulator's traces, and some of the seeds 1,500 to 2,999 then failed. The first 1,500 had passed with the first version. Run these on `kept/claims-owed-answers`:
+**Why two sets are not kept.** They change the simulator's traces, and some of the seeds 1,500 to 2,999 then failed. The first 1,500 had passed with the first version. Run these in commit `6108112b`:
 
 - `trellis-sim --seed 2588`: an acknowledged edit is missing. Holes took it from all five logs and no store had it, and `excuse_edit` ran for it. So the excuse seems to fall short, and not the store.
 - `trellis-sim --seed 2004`: while a seat moves, "a sound disk would refuse a word". It failed only before the branch's last rebase.

@@ -24,7 +24,7 @@ With the waits overlapped, that is an estimated 0.6 µs a read and 3 µs an edit
 ## How it was measured
 
 One build had a switch for each change. All nodes changed the switches together every 170 ms, and each sample of `perf` was put down to the setting of its moment.
-That was the slice at scale 0.04, for 30 s, on four cores of a busy machine. The switches and `trial.py` are on the branch `kept/requests-trial`.
+That was the slice at scale 0.04, for 30 s, on four cores of a busy machine. The switches and `trial.py` are in commit `9d38df8e`.
 
 The figures are µs for a call of the mix in those three rows. In brackets they are a share of all other rows, which takes out most of the machine's noise. A difference under one point means little.
 

@@ -75,7 +75,7 @@ The changes were not timed apart. The reads show the clients' share, and the sec
 ## One budget for background work: not kept
 
 A worker's copying, serving, sweeps and scrubs were held to a share of its time. That share grew while the worker was idle for over a fifth of the time, shrank otherwise, and never fell below a 24th.
-Each message cost at least 40 µs, since loading its list is mostly not timed. It replaced the smaller slice that a catch-up gets while clients are late. The code is on the branch `kept/spread-budget`.
+Each message cost at least 40 µs, since loading its list is mostly not timed. It replaced the smaller slice that a catch-up gets while clients are late. The code is in commit `a3eee35e`.
 
 North was cut off for 70 s in `slice-backlog.toml`, at scale 0.04. That fills about nine tenths of the four cores, and not 70%.
 

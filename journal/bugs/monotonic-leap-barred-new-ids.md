@@ -1,6 +1,6 @@
 # A leap of one monotonic clock barred new ids after a loss
 
-Found by `OFF=1 trellis-sim --seed 2626` on `kept/claims-owed-answers`. Main has the same faults. Calls fail, and nothing is lost or run twice.
+Found by `OFF=1 trellis-sim --seed 2626` in commit `6108112b`. Main has the same faults. Calls fail, and nothing is lost or run twice.
 
 **How it showed.** Three monotonic clocks leapt by 116 s at 8.3 s, and a loss was accepted at 38 s. A claim whose id was made at 186.36 s got `id_expired`. That is final for the id, and the simulator kept retrying it.
 The list barred ids until 186.53 s, so a new id would have run 0.2 s later.
@@ -15,7 +15,7 @@ The list barred ids until 186.53 s, so a new id would have run 0.2 s later.
 
 Seed 75 `--with holes,total-loss,rot,early-acceptance` on `c06be69c` failed in the same way. After a leap of 170 s the list barred ids until 242.64 s, and the claim's id was from 241.26 s. Its round trips were not looked at.
 
-**Fix of the second, on `kept/seeds` and not yet on main.** An echo that was held for longer than its heartbeat has been away is not measured.
+**Fix of the second, in commit `f8cfc586`, which the history keeps but the code lacks.** An echo that was held for longer than its heartbeat has been away is not measured.
 
 **Left.** The first. No fix was tried: an operation may run under that reading, so it cannot simply be left out of the history. A partition just after a leap also outlasts the simulator's 2 s, by reading.
 
