@@ -8,3 +8,7 @@ These are too long for CI, and each result holds only for its commit. [Testing](
 | The lattice's search | `317cbc5` | 400,000 histories passed |
 | Planted mistakes | `6f6516c` | All 95 were caught, [four of them by tests that an earlier run showed to be missing](mistakes-on-the-second-design.md) |
 | Fuzzing | `6f6516c` | 90 s for each of 18 targets, with no finding. The machine was busy: `host_frame` got only 12,583 inputs |
+
+## The upgrade from 3192f28e, on the code of 88957372
+
+`tests/upgrade/prove` passed once with stops and once with `KILLS=1`, side by side. Each recorded 1.5 million attempts and excused no edit, and no replicas differed.

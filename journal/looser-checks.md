@@ -138,3 +138,25 @@ It also cannot see whether a node still had a step in memory, or what a replica 
 
 In format 6 they took place on day 1000, and 32 days apart (`crates/lattice/tests/lattice/world.rs`). That ended every wait, so a row that waited for no reason passed, and it [hid a bug](bugs/mask-missed-the-edit-that-it-awaited.md).
 **Taken back:** the days now leap only in a history with a disk fault, or with an awaited edit that never came to its item.
+
+## A second reading, at cd274324
+
+By a reader who wrote none of these, and ran nothing. **The looser ones are still in place.**
+
+| Check | Verdict |
+|---|---|
+| The oracle for a void `remove`; the audit on `copies` | Stricter |
+| The checker on `expect` and `exact`; the full disk; the resent mark; the store's pace on its promised half | As strict. A shard's leeway in the last has doubled |
+| Both oracles for kept sets (3bb4032d) | As strict, against a **weaker promise**: concurrent sets are exempt from "receipts and list add up". Both share `past_sets`, which mirrors the fix |
+| The audit's leases | **Looser** than P92 and P121. `may_have_been_kept` also skips what came before the doubtful `keep` was sent, and `check_leases` takes `kept` however late |
+| `losses.rs` | A little **looser**: a doubtful `keep` excuses an unknown holder |
+| The beaten candidate's story | The same limit, but it no longer shows its first fix alone |
+| The client's `fallback.rs` | **Looser.** No test shows that clients with different rankings choose alike, and exact halves became 12.5 points either way |
+| The rendered view's bytes | A little **looser**: a floor with no ceiling |
+| The lattice's `imports.rs` | **Weaker.** A sum over parts that exist now demands a doubt, and not an import |
+| The ledger's `view.rs` | Stricter on names and fields, and **looser** through `may_miss_checkout` (76db7ccc) |
+| `costs`, `expected-failures`, `carried.rs`, `limits.rs`, `work.rs`, `displaced.rs` | As strict, on a skim. `tests/cases/run` judges as before, with twice the calm jobs |
+
+Another reader compared the promises with those of 3192f28e. Several of that commit's known bugs now stand as limits in `docs/faults.md`, though they were not fixed:
+a very busy list, a list that reads as empty, erased names that stay, counters that count a second time, misses of `sync: all`, stamps that stay ahead, and false reports of a loss.
+After an accepted loss, correctly dated ids are now refused for up to a minute.
