@@ -108,6 +108,7 @@ These twelve, in this order, explain most of the design.
 | [hundreds-of-nodes](hundreds-of-nodes.md) | Why 300 nodes stormed their proxy with dials, and how those are paced |
 | [whole-peak](whole-peak.md) | The peak on fifteen machines, a catch-up that crawled under load, and a large cluster that never finished starting |
 | [fourth-peak](fourth-peak.md) | Fifteen noisy machines carry 73% of the peak: where their time goes, how a group collapses, and a catch-up that stands still |
+| [where-the-time-goes](where-the-time-goes.md) | The peak at full size beside the limits of the hardware: each phase, its tail, and what gives way first |
 | [fifty-thousand-seeds](fifty-thousand-seeds.md) | The 22 that failed, and two bugs that earlier runs found |
 | [one-slow-node](one-slow-node.md) | Why one slow node overloaded its group: a controller that took it for a full link, a retry budget, and a lock |
 | [restarts-under-load](restarts-under-load.md) | What a start, a crowded log and an absent region cost at the peak, and trials of the allocator and the beat |
