@@ -1,6 +1,6 @@
 # A region with an empty or old disk counted as heard, though its edit was only at an unheard peer
 
-Status: fixed for disks that are known to be empty, old or damaged. A snapshot that shows no sign is [a limit](../../docs/faults.md#what-no-store-can-tell).
+Status: fixed for disks that are known to be empty, old or damaged. A snapshot that shows no sign was left as a limit, and has been [fixed since](old-disk-counted-as-heard.md).
 
 ## How it showed
 
@@ -44,7 +44,7 @@ In a third history central never gets the add, which is then lost, and a claim m
 ## Test
 
 `tests/cases/order-11-emptied-region-counts-as-heard`, and the stories that use `west_returns_without_central` in `crates/sim/tests/bugs/disks.rs`. Two of them are the twins.
-The audit's `last_copy` still demands that west is named, and fails by this limit.
+The audit's `last_copy` demands that west is named, with no allowance. It failed by this limit until that later fix.
 
 ## Cost
 
