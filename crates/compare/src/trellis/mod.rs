@@ -22,6 +22,8 @@ pub use calls::Kind;
 pub const EVERY_REGION: [usize; 5] = [0, 1, 2, 3, 4];
 const LOSS_PERCENT: f64 = 0.01;
 const FILL_WINDOW: usize = 1024;
+/// More at once leave so many gaps in a long list's tokens that its node is overloaded.
+const FILL_WINDOW_FOR_A_LIST: usize = 4;
 
 pub struct Trellis {
     cluster: LocalCluster,
@@ -102,7 +104,8 @@ impl Trellis {
 
     /// Gives each list one of each item.
     pub fn fill(&self, regions: &[usize], lists: Lists) -> Result<Run> {
-        let pace = Pace::Counted { window: FILL_WINDOW, count: lists.count * lists.items };
+        let window = FILL_WINDOW.min(FILL_WINDOW_FOR_A_LIST * lists.count as usize);
+        let pace = Pace::Counted { window, count: lists.count * lists.items };
         self.spread(lists, 0, self.send(regions, Kind::Add, lists, pace)?)
     }
 
