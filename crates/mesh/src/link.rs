@@ -120,7 +120,12 @@ impl DirectLink {
         if echo.sent_micros < micros(self.leapt_at) {
             return;
         }
-        let round_trip = now.saturating_sub(Duration::from_micros(echo.sent_micros)).saturating_sub(held);
+        let elapsed = now.saturating_sub(Duration::from_micros(echo.sent_micros));
+        // The peer's uptime has leapt. Beside a round trip of nothing, every reading of its clock would look delayed.
+        if held > elapsed + CLOCK_ERROR {
+            return;
+        }
+        let round_trip = elapsed.saturating_sub(held);
         self.measure(now, round_trip);
         let delayed = round_trip.saturating_sub(self.round_trip);
         if delayed <= CLOCK_ERROR {

@@ -109,3 +109,16 @@ fn a_leap_of_the_uptime_is_never_taken_for_a_round_trip() {
         world.within(5000, World::all_well);
     }
 }
+
+/// The peers' echoes claim to have been held for hours. A round trip of nothing would make every later reading look delayed.
+#[test]
+fn a_node_hears_the_time_soon_after_its_leap_though_its_peers_have_just_leapt() {
+    for seed in SEEDS {
+        let mut world = World::settled(seed, Some(200));
+        (1..5).for_each(|peer| world.nodes[peer].leapt_millis = 3 * 3_600_000);
+        world.run(400);
+        world.nodes[0].leapt_millis = 120_000;
+        world.run(1000);
+        assert_ne!(world.clock(0).passed_micros, 0);
+    }
+}
