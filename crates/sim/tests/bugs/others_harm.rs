@@ -139,3 +139,28 @@ fn no_list_is_called_lost_while_the_peers_that_have_it_await_a_word() {
         ));
     }
 }
+
+/// West-2 has left both of its seats, and their heirs need its word. The list that rots is in only one of those shards.
+#[test]
+fn corruption_in_a_shard_that_a_node_has_left_does_not_make_it_refuse_a_word() {
+    const ALL: &str = "west-1 central-1 north-1 south-1 east-1 west-2 central-2 north-2 south-2 east-2";
+    tell(&format!(
+        "
+        with checkpoints every 150
+        with two nodes a region
+        with 4 shards
+        with 2 lists
+        wait 3000
+        ann@west-2 add milk 1  -> ok
+        wait 3000
+        drop Listed Fetched
+        replace west-2
+        wait 200
+        crash {ALL}
+        wipe central-1 central-2
+        rot-rows milk west-2
+        start {ALL}
+        wait 10000
+    "
+    ));
+}
