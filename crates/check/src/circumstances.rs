@@ -23,6 +23,8 @@ pub struct Circumstances {
     pub number_memory_us: u64,
     pub max_standing_edits: usize,
     disks: Vec<DiskFault>,
+    /// Each edit of which no copy was left: its node, when it was made, and when the last copy went.
+    destroyed: Vec<(Text, u64, u64)>,
     sides: Vec<Side>,
     /// Each node that was asked to stop, since when, and until when.
     stops: Vec<(Text, u64, u64)>,
@@ -99,6 +101,7 @@ impl Circumstances {
             })
         };
         let (mut sides, mut stops, mut healthy) = (Vec::new(), Vec::new(), Vec::new());
+        let mut destroyed = Vec::new();
         for fault in faults {
             if let Fault::Cut { sides: [a, b], since_us, until_us } = fault {
                 for (regions, others) in [(a.clone(), b.clone()), (b.clone(), a.clone())] {
@@ -108,6 +111,8 @@ impl Circumstances {
                 stops.push((node.clone(), *since_us, *until_us));
             } else if let Fault::Healthy { since_us, until_us } = fault {
                 healthy.push((*since_us, *until_us));
+            } else if let Fault::CopiesDestroyed { node, made_us, at_us } = fault {
+                destroyed.push((node.clone(), *made_us, *at_us));
             }
         }
         Self {
@@ -124,6 +129,7 @@ impl Circumstances {
             number_memory_us: setup.number_memory_us.unwrap_or(NUMBER_MEMORY_US),
             max_standing_edits: setup.max_standing_edits.map_or(MAX_STANDING_EDITS, |max| max as usize),
             disks: faults.iter().filter_map(disk).collect(),
+            destroyed,
             sides,
             stops,
             healthy,
@@ -214,6 +220,15 @@ impl Circumstances {
                 })
         };
         self.disks_after(read).any(|disk| disk.kind == Harm::Damaged && !had_time(disk))
+    }
+
+    /// Whether every copy of what the attempt wrote is known to have been destroyed after the read was answered.
+    pub fn was_destroyed_after(&self, edit: &Attempt, read: &Attempt) -> bool {
+        self.destroyed.iter().any(|(node, made_us, at_us)| {
+            *node == edit.route.node
+                && (edit.sent_us..=edit.answered_us).contains(made_us)
+                && !self.precedes(*at_us, read.answered_us)
+        })
     }
 
     /// Whether the node later went back to a copy of its disk from before this read.

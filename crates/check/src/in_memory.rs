@@ -51,7 +51,7 @@ pub fn count_faults(faults: &[Fault], report: &mut Report) {
             Fault::DiskLost { .. } => "disk_lost",
             Fault::DiskAway { .. } => "disk_away",
             Fault::DiskDamaged { .. } => "disk_damaged",
-            Fault::Refilled { .. } | Fault::Healthy { .. } => continue,
+            Fault::CopiesDestroyed { .. } | Fault::Refilled { .. } | Fault::Healthy { .. } => continue,
             Fault::Cut { .. } => "cut",
             Fault::Stopping { .. } => "stopping",
             Fault::Other { kind, .. } => kind,

@@ -283,6 +283,9 @@ pub enum Fault {
     /// Some bytes on the node's disk went bad at `at_us`. That can cost only edits that no sound disk had, and all
     /// that the node acknowledged or showed before `since_us` is known to have spread.
     DiskDamaged { node: Text, since_us: u64, at_us: u64 },
+    /// By `at_us`, damage had destroyed every copy of the edit that the node wrote at `made_us`, also at the replicas
+    /// that had shown it. Only a recorder that can look into all disks knows that. It needs a `DiskDamaged` too.
+    CopiesDestroyed { node: Text, made_us: u64, at_us: u64 },
     /// The node has made up for its empty or damaged disk, which excuses nothing more. Noting it is optional and
     /// makes the check stricter.
     Refilled { node: Text, at_us: u64 },

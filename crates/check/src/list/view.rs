@@ -175,11 +175,13 @@ impl<'a> Judge<'a> {
             return;
         }
         let (node, may_rot) = (&read.route.node, self.run.may_rot_unshared(read));
-        let is_elsewhere = |&at: &usize| {
-            let route = &self.timeline.attempts[at].route;
-            !route.passed_on && route.node != *node
+        let is_copied = |&at: &usize| {
+            let attempt = self.timeline.attempts[at];
+            !attempt.route.passed_on
+                && attempt.route.node != *node
+                && !self.run.was_destroyed_after(attempt, read)
         };
-        for &edit in shown.iter().filter(|&&edit| self.edits.all[edit].attempts.iter().all(is_elsewhere)) {
+        for &edit in shown.iter().filter(|&&edit| self.edits.all[edit].attempts.iter().all(is_copied)) {
             if !may_rot || *self.second_copies[edit].get_or_insert(node) != node {
                 self.spread.insert(edit);
                 self.spread_us[edit] = self.spread_us[edit].min(read.answered_us);

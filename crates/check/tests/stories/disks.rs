@@ -64,6 +64,21 @@ fn an_edit_on_two_disks_may_be_lost_only_with_both() {
 }
 
 #[test]
+fn an_edit_whose_copies_were_all_destroyed_excuses_no_other() {
+    let shown = "bob east read -> eggs=1 milk=5; cat north read -> eggs=1 milk=5";
+    let harm = "damage west; damage east; damage north; destroy-first-edit";
+    judge(
+        &format!("{MILK}\ndan west add eggs 1 -> ok"),
+        &[
+            (&format!("{shown}; {harm}; final -> eggs=1"), None),
+            (&format!("{shown}; {harm}; final ->"), Some(EditsSurvive)),
+            // It had a copy after all.
+            (&format!("{harm}; {shown}; final -> eggs=1"), Some(EditsSurvive)),
+        ],
+    );
+}
+
+#[test]
 fn a_list_that_every_replica_had_never_shows_as_untouched() {
     for harm in ["damage", "wipe"] {
         let finals = "final west -> milk=5; final east -> milk=5";

@@ -71,6 +71,11 @@ impl Script {
             ["damage", node] => {
                 return self.history.push(Fault::DiskDamaged { node: node.into(), since_us: 0, at_us });
             }
+            ["destroy-first-edit"] => {
+                let first = &self.history.attempts[0];
+                let (node, made_us) = (first.route.node.clone(), first.sent_us);
+                return self.history.push(Fault::CopiesDestroyed { node, made_us, at_us });
+            }
             ["refilled", node] => return self.history.push(Fault::Refilled { node: node.into(), at_us }),
             ["healthy"] => {
                 return self.history.push(Fault::Healthy { since_us: at_us, until_us: at_us + 1_000_000 });

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_check::history::{Attempt, Call, Fault};
+use trellis_check::history::{Attempt, Fault};
 use trellis_lattice::{Dot, Key, Origin};
 use trellis_mesh::NodeId;
 use trellis_replica::{Fact, LoggedEdits, ShardId, edits_of_batch, facts_of_batch, node_of};
@@ -27,8 +27,6 @@ pub struct LogHoles {
     made: BTreeMap<(ShardId, Dot), Duration>,
     /// The edits of each object, shadows apart from their originals.
     edits: BTreeMap<Key, BTreeSet<Dot>>,
-    /// Which nodes have logged it, as a change or in what they fetched.
-    holders: BTreeSet<(ShardId, Dot, NodeId)>,
     /// Which nodes have logged each entry.
     entries: BTreeMap<(ShardId, Fact), BTreeSet<NodeId>>,
     /// On how many disks each has been lost.
@@ -93,7 +91,6 @@ impl World {
             for dot in dots {
                 self.log_holes.edits.entry(logged.key.clone()).or_default().insert(dot);
                 self.log_holes.made.entry((logged.shard, name_of(dot))).or_insert(now);
-                self.log_holes.holders.insert((logged.shard, name_of(dot), node));
             }
         }
     }
@@ -321,25 +318,9 @@ impl World {
                 at_us: it.sent_us,
             };
             // The checker takes a read at another node for a second copy, and that copy is gone too.
-            let holders = self
-                .shape
-                .nodes()
-                .filter(|node| self.log_holes.holders.contains(&(shard, name_of(dot), *node)));
-            let holders: Vec<_> =
-                holders.map(|node| self.shape.name_of(node)).filter(|it| *it != name).collect();
-            let may_have_shown = |it: &&Attempt| {
-                it.call == Call::Read
-                    && it.answered_us >= made.as_micros() as u64
-                    && holders.iter().any(|holder| it.route.node == *holder)
-                    && firsts.iter().any(|first| first.list == it.list)
-            };
-            let void = |it: &Attempt| Fault::DiskDamaged {
-                node: it.route.node.clone(),
-                since_us: it.answered_us,
-                at_us: it.answered_us,
-            };
-            let faults: Vec<_> =
-                repeats.map(excuse).chain(attempts.iter().filter(may_have_shown).map(void)).collect();
+            let (made_us, at_us) = (made.as_micros() as u64, self.now().as_micros() as u64);
+            let destroyed = Fault::CopiesDestroyed { node: name.as_str().into(), made_us, at_us };
+            let faults: Vec<_> = repeats.map(excuse).chain([destroyed]).collect();
             faults.into_iter().for_each(|fault| self.history.push(fault));
         }
     }

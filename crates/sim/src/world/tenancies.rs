@@ -115,6 +115,7 @@ impl World {
             for mut fault in faults.clone().cloned() {
                 if let Fault::DiskLost { node, .. }
                 | Fault::DiskDamaged { node, .. }
+                | Fault::CopiesDestroyed { node, .. }
                 | Fault::DiskAway { node, .. } = &mut fault
                     && node == name
                 {
