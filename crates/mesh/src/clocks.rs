@@ -9,11 +9,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Clock;
-use crate::heartbeat::micros;
+use crate::heartbeat::{LONGEST_INTERVAL, micros};
 use crate::link::CLOCK_ERROR;
 
 /// The local clock is believed while it is this close to the vote.
 const TOLERANCE_MICROS: i64 = 250_000;
+/// After so long without a tick it may be the uptime that has leapt, and with it every vote. The mesh then drops them.
+pub(crate) const LEAP: Duration = Duration::from_secs(2);
+/// A copy of the rule can be read before that tick. Every round counts the votes, so an older rule is about to be dropped.
+const RULE_LIFE: Duration = LEAP.saturating_add(LONGEST_INTERVAL);
 
 /// A region's number, from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,7 +47,7 @@ impl Offset {
     }
 }
 
-/// The outcome of the vote. It stays good as time passes, so threads can keep a copy and read it cheaply.
+/// The outcome of the vote. It stays good until well after the next one, so threads can keep a copy and read it cheaply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockRule(Option<Bounds>);
 
@@ -59,12 +63,14 @@ struct Bounds {
     passed_everywhere: Option<i64>,
     /// A slow link may be slow one way only, which makes a right clock look wrong by half its round trip.
     tolerance: i64,
+    /// The uptime at the vote.
+    counted_at: Duration,
 }
 
 impl ClockRule {
     pub fn read(&self, now: Now) -> Clock {
         let Now { uptime, system_micros } = now;
-        let Some(bounds) = self.0 else {
+        let Some(bounds) = self.0.filter(|it| uptime <= it.counted_at + RULE_LIFE) else {
             return Clock { uptime, system_micros, wall_micros: system_micros, ..Clock::default() };
         };
         let at = |offset: i64| u64::try_from(offset + signed(micros(now.uptime))).unwrap_or(0);
@@ -100,7 +106,7 @@ impl Clocks {
     }
 
     /// Takes the clocks of the nodes in reach. A region votes by the median of its nodes, or else as before.
-    pub fn count(&mut self, mut readings: Vec<(Region, Offset)>) {
+    pub fn count(&mut self, counted_at: Duration, mut readings: Vec<(Region, Offset)>) {
         readings.sort_unstable();
         let mut heard = Vec::new();
         for nodes in readings.chunk_by(|one, next| one.0 == next.0) {
@@ -129,8 +135,15 @@ impl Clocks {
         let passed_everywhere = (known.len() == self.votes.len()).then(|| known[0].at_least);
         heard.sort_unstable();
         let unpassed = heard.into_iter().take(majority).fold(latest, i64::max);
-        self.rule =
-            ClockRule(Some(Bounds { earliest, latest, unpassed, passed, passed_everywhere, tolerance }));
+        self.rule = ClockRule(Some(Bounds {
+            earliest,
+            latest,
+            unpassed,
+            passed,
+            passed_everywhere,
+            tolerance,
+            counted_at,
+        }));
     }
 }
 
@@ -146,7 +159,7 @@ fn a_right_clock_is_left_alone_when_its_links_are_slow_one_way() {
     // Readings come at once, but half of a round trip of 800 ms is added to them.
     let peer = Offset::of(now.system_micros, now.uptime, Duration::from_millis(400));
     let mut clocks = Clocks::new(3);
-    clocks.count(vec![(Region(0), own), (Region(1), peer), (Region(2), peer)]);
+    clocks.count(now.uptime, vec![(Region(0), own), (Region(1), peer), (Region(2), peer)]);
     assert_eq!(clocks.rule().read(now).wall_micros, now.system_micros);
 }
 
@@ -154,7 +167,7 @@ fn a_right_clock_is_left_alone_when_its_links_are_slow_one_way() {
 fn an_old_vote_does_not_speak_for_a_local_clock_that_has_been_set_back_since() {
     let then = Now { uptime: Duration::from_secs(9), system_micros: 1 << 50 };
     let mut clocks = Clocks::new(1);
-    clocks.count(vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
+    clocks.count(then.uptime, vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
     let now = Now { system_micros: 1 << 49, ..then };
     assert_eq!(clocks.rule().read(now).passed_everywhere_micros, now.system_micros);
 }
@@ -164,7 +177,19 @@ fn a_small_leap_of_the_uptime_does_not_stay_in_the_time_that_has_passed() {
     let mut clocks = Clocks::new(1);
     for leap in [0, 248] {
         let now = Now { uptime: Duration::from_millis(9000 + leap), system_micros: 1 << 50 };
-        clocks.count(vec![(Region(0), Offset::of(now.system_micros, now.uptime, Duration::ZERO))]);
+        clocks
+            .count(now.uptime, vec![(Region(0), Offset::of(now.system_micros, now.uptime, Duration::ZERO))]);
         assert!(clocks.rule().read(now).passed_micros <= now.system_micros + micros(CLOCK_ERROR));
     }
+}
+
+#[test]
+fn the_votes_do_not_leap_with_the_uptime_before_they_are_counted_again() {
+    let then = Now { uptime: Duration::from_secs(9), system_micros: 1 << 50 };
+    let mut clocks = Clocks::new(1);
+    clocks.count(then.uptime, vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
+    let read = |later| clocks.rule().read(Now { uptime: then.uptime + later, ..then });
+    assert_eq!(read(LEAP).passed_micros, then.system_micros + micros(LEAP));
+    let leapt = read(Duration::from_secs(60));
+    assert_eq!((leapt.passed_micros, leapt.wall_micros), (0, then.system_micros));
 }

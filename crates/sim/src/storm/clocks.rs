@@ -37,8 +37,6 @@ pub struct Misled {
     common_leads: Vec<CommonLead>,
     /// The same for the clocks of a majority of the regions.
     majority_leads: Vec<CommonLead>,
-    /// A node carries the regions' clocks forward by its monotonic one. So after a leap of that, they seem ahead until it hears them again.
-    seeming_leads: Vec<CommonLead>,
     /// The regions in which a clock has been wrong. A vote outlasts its clock's correction for as long as a cut does.
     wrong_regions: BTreeSet<usize>,
 }
@@ -58,11 +56,6 @@ impl Misled {
     /// For a cluster that is restored from this one's backup. Its clocks are right, but an expired id stays expired.
     pub fn after_restore(&self) -> Self {
         Self { newest_id: self.newest_id, ..Self::default() }
-    }
-
-    pub fn note_uptime_leap(&mut self, unix_micros: u64, by: Duration) {
-        let span = unix_micros..unix_micros + TIME_TO_HEAR_CLOCKS.as_micros() as u64;
-        self.seeming_leads.push(CommonLead { span, lead: by.as_micros() as u64 });
     }
 
     pub fn note_expired(&mut self, key: &Key, id: RequestId) {
@@ -149,11 +142,10 @@ impl World {
         }
     }
 
-    /// The Unix milliseconds that most regions' clocks have shown too early, or have seemed to, up to this true one.
+    /// The Unix milliseconds that most regions' clocks have shown too early, up to this true one.
     pub fn times_shown_early(&self, until_millis: u64) -> impl Iterator<Item = Range<u64>> {
         let until = until_millis * 1000;
-        let leads = self.misled.majority_leads.iter().chain(&self.misled.seeming_leads);
-        let leads = leads.filter(move |it| it.lead > 0 && it.span.start <= until);
+        let leads = self.misled.majority_leads.iter().filter(move |it| it.lead > 0 && it.span.start <= until);
         leads.map(move |it| (it.span.start + it.lead) / 1000..(it.span.end.min(until) + it.lead) / 1000)
     }
 
