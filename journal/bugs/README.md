@@ -32,9 +32,8 @@ Each says what is left, and whether a fix for that has been tried.
 - [A rescue that ended after `forget` left an empty token](rescue-after-forget-left-an-empty-token.md)
 - [An outbox dropped items that were added offline](outbox-dropped-offline-items.md)
 - [A view lacked its session's add under a queued decrease](view-lacked-its-sessions-add.md)
-- [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
-- [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)
-- [Corruption in a shard that a node had left made it refuse `vouch`](corruption-in-a-left-shard-refused-a-vouch.md)
+- [A removal at a refilling node put its item's later edits in doubt](removal-at-a-refilling-node-doubted-later-edits.md)
+- [A leader whose links were nearly blocked was not replaced](nearly-blocked-leader-stays.md)
 
 ## What is left is a limit
 
@@ -549,3 +548,6 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A snapshot carried a vote into a later term](snapshot-carried-a-vote-forward.md)
 - [A leader that had been suspended shortened a timed claim](suspended-leader-shortened-a-claim.md)
 - [A call that timed out behind the outbox left no trace in its session](waiting-call-left-no-trace.md)
+- [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
+- [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)
+- [Corruption in a shard that a node had left made it refuse `vouch`](corruption-in-a-left-shard-refused-a-vouch.md)

@@ -1,6 +1,6 @@
 # A leap of one monotonic clock barred new ids after a loss
 
-Found by `OFF=1 trellis-sim --seed 2626` in commit `6108112b`. Main has the same faults. Calls fail, and nothing is lost or run twice.
+Found by `OFF=1 trellis-sim --seed 2626` in commit `6108112b`. Calls failed, and nothing was lost or run twice.
 
 **How it showed.** Three monotonic clocks leapt by 116 s at 8.3 s, and a loss was accepted at 38 s. A claim whose id was made at 186.36 s got `id_expired`. That is final for the id, and the simulator kept retrying it.
 The list barred ids until 186.53 s, so a new id would have run 0.2 s later.
@@ -9,15 +9,17 @@ The list barred ids until 186.53 s, so a new id would have run 0.2 s later.
 
 1. A node keeps the regions' clocks as offsets from its uptime. Between a leap and the next tick of the mesh, it reads them as that far ahead. `ClockHistory` stores that reading as a time that most clocks have shown,
    and takes them to run on from there until it hears a majority again. After a loss such times are barred, with a minute on each side, unless the shard still knows which ids ran then.
-   One node's leap is enough, with every wall clock right. The simulator allows for this, but the manual named only wall clocks.
-2. The simulator allows 2 s to hear the clocks again, and one node took 2.3 s. Three of its peers had leapt 0.4 s before it, so their echoes claimed to have been held for hours. That gave a round trip of zero,
+   One node's leap is enough, with every wall clock right. The simulator allowed for this, but the manual named only wall clocks.
+2. The simulator allowed 2 s to hear the clocks again, and one node took 2.3 s. Three of its peers had leapt 0.4 s before it, so their echoes claimed to have been held for hours. That gave a round trip of zero,
    which a link keeps for 2 s. Beside it every reading of the peer's clock looked delayed, and was dropped.
 
 Seed 75 `--with holes,total-loss,rot,early-acceptance` on `c06be69c` failed in the same way. After a leap of 170 s the list barred ids until 242.64 s, and the claim's id was from 241.26 s. Its round trips were not looked at.
 
-**Fix of the second, in commit `f8cfc586`, which the history keeps but the code lacks.** An echo that was held for longer than its heartbeat has been away is not measured.
+**Fix of the first.** Leaving the reading out of the history would be wrong, since an operation may run under it. So the reading itself is gone. The mesh drops all votes at its first tick after 2 s without one,
+and a copy of its rule now lapses by itself after 2.4 s, which is that and the longest round. A host that reads it before the tick sees what it would see just after: no majority's clocks yet.
+A smaller leap is within the 10 s that the history tolerates. The simulator's allowance for leaps of monotonic clocks is deleted.
 
-**Left.** The first. No fix was tried: an operation may run under that reading, so it cannot simply be left out of the history. A partition just after a leap also outlasts the simulator's 2 s, by reading.
+**Fix of the second.** An echo that was held for longer than its heartbeat has been away is not measured.
 
-**Tests,** on that branch. `a_node_hears_the_time_soon_after_its_leap_though_its_peers_have_just_leapt` fails without the fix. `known_issue_a_leap_of_one_monotonic_clock_bars_new_ids_after_a_loss` shows what is left,
-and `a_loss_bars_no_new_id_after_its_minute` is the same story without the leap.
+**Tests.** `a_loss_bars_no_new_id_after_its_minute_even_if_a_monotonic_clock_has_leapt` and `the_votes_do_not_leap_with_the_uptime_before_they_are_counted_again` fail without the first fix,
+and `a_node_hears_the_time_soon_after_its_leap_though_its_peers_have_just_leapt` without the second.

@@ -7,7 +7,10 @@ Found by `trellis-sim --seed 2588` in commit `6108112b`. **The fault is the simu
 **Cause.** The checker takes a read at another node for a second copy. So `excuse_edit` marks such reads with `DiskDamaged`, when their copy is gone too.
 But to the checker that only means that the copy *may* have rotted, and two such copies on different nodes count as a safe one (`note_spread`). Here two other nodes had shown the add.
 
-**Fix, in commit `f8cfc586`, which the history keeps but the code lacks.** Those reads are marked with `DiskLost`, for the same instant. That still happens only once the edit is in no log and no store.
-With that change alone the seed passes. It widens what the checker excuses, and has not been reviewed. Until it lands, any change of the traces can make a seed fail in this way.
+**A first fix, not taken** (`47bbb618`), marked those reads with `DiskLost`. That excuses more than is promised. Such a read stops counting as a copy of *every* edit that it showed,
+and to the checker the node has then gone back to an older disk, which excuses other things too.
 
-**Test,** on that branch. `an_edit_that_two_peers_have_shown_is_reported_lost_once_it_is_in_a_hole_of_every_log` fails without the fix.
+**Fix.** The simulator names the edit, by a fault of its own, `CopiesDestroyed`. It still does so only once the edit is in no log and no store. Earlier reads then prove nothing of that edit, and as much as ever of all others.
+A later read that shows it makes it safe again. No read is marked as damaged any more, so the check is stricter than before for the list's other edits.
+
+**Tests.** `an_edit_that_two_peers_have_shown_is_reported_lost_once_it_is_in_a_hole_of_every_log` fails without the fix. `an_edit_whose_copies_were_all_destroyed_excuses_no_other` pins its limits.

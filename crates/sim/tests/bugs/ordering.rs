@@ -1,6 +1,6 @@
 //! Bugs in electing a leader and in taking turns.
 
-use trellis_sim::tell;
+use trellis_sim::{tell, tell_times};
 
 #[test]
 fn a_leader_with_a_full_disk_does_not_break_up_every_election() {
@@ -137,6 +137,23 @@ fn a_leader_whose_lanes_crawl_while_its_heartbeats_pass_is_replaced() {
         bob@east claim caviar session brief  -> absent, without the list
     ",
     );
+}
+
+/// Its queues are too long for a claim, and mostly too short to count as blocked. Only some tellings show it.
+#[test]
+#[should_panic(expected = "but it was: unknown")]
+fn known_issue_a_leader_whose_lanes_are_nearly_blocked_is_replaced() {
+    for bytes in [1500, 1700] {
+        let story = format!(
+            "
+            with 5 sessions
+            choke {bytes} west
+            wait 12000
+            bob@east claim caviar session brief  -> absent, without the list
+        "
+        );
+        tell_times(&story, 48);
+    }
 }
 
 #[test]
