@@ -1,6 +1,6 @@
 # The checker did not know that a lagging replica refuses a blurred token
 
-Status: the checker is fixed, and so is one needless refusal beside it. Found by `a_hot_list_is_decided_rightly_while_its_leaders_fail` in CI.
+Status: the checker is fixed, and so are two needless refusals beside it. Found by `a_hot_list_is_decided_rightly_while_its_leaders_fail` in CI.
 
 **How it showed.** "`stale_token`, but the token covers all that could change the result", for a session's `remove` of an item that only it had added.
 
@@ -27,13 +27,21 @@ The other ways to a blurred token, such as 256 interrupted runs of a session's e
 **The needless refusal.** Holding the store to that rule showed that it also refused if the replica lacked only the session's own edits. The token's spans name those, so nothing is in doubt.
 It now takes such a removal (`check_blur` in `crates/lattice/src/items/unread.rs`).
 
-**What stays.** A token has one filter of 64 bits for the items of its own edits and for those that are blurred. So an `only_seen` removal of an item that is not blurred can get `token_too_old`,
-if the session has edited it, or it shares a bit with such an item. It must have unseen edits under the vector, or the replica must lack some. The checker reports both. Two filters would change the token's encoding, and were not tried.
-`known_issue_a_token_that_is_blurred_for_one_item_is_too_old_for_another` shows both.
+**The needless refusal of another item.** A token had one filter of 64 bits for the items of its own edits and for those that are blurred. So an `only_seen` removal of an item that was not blurred could get `token_too_old`,
+if the session had edited it, or it shared a bit with such an item. It had to have unseen edits under the vector, or the replica had to lack some. The checker reports both.
+By reading, `hot-list` could meet the second, though no run did: a removal whose token is already blurred must end in doubt at one replica, and be repeated at another that lags.
 
-By reading, only `hot-list` has `brief` claims and removals in one session, and the simulator's seeds send no `shown.`. In `hot-list` nobody else edits a removed item, so the first case cannot come.
-The second can, though no run has shown it. The library says `only_seen` after `stale_token`, when the fresh token covers the blur, and when it repeats a removal that is in doubt.
-So a removal whose token is already blurred must end in doubt at one replica, and be repeated at another that lags.
+| Option | |
+|---|---|
+| A second filter of 64 bits, for the blurred items alone | Not built. With one item blurred it errs for one other in 64, and with 40 for nearly half. The test would only fail less often |
+| A vector for each blurred item | Not built. That is what a token has for its last 32 items, and has no room for |
+| **A list of the blurred items, at four bytes each** | Chosen (`crates/lattice/src/token/blur.rs`). It errs for one item in 16 million when it is full |
+
+The list is new in format 6, and only the token of a `brief` answer begins one. So no other token's bytes have changed.
+
+**What stays.** The list has room for 256 items. A session that makes `brief` claims of over 288 items without a read is back to the one filter, and so is one whose own edits were interrupted over 256 times.
+A member of `hot-list` makes under 100 claims in the whole test. All listed items share one vector, so a removal of one may be refused for an edit that came after its own claim.
 
 **Tests.** `a_blurred_token_is_refused_only_for_an_edit_of_its_item_or_one_that_the_replica_may_lack` for the checker, and `a_blurred_token_is_refused_where_others_edits_are_lacking_but_not_for_its_own` for the store.
+`a_token_that_is_blurred_for_one_item_is_taken_for_another` and `tests/cases/quorum-12` show the other item.
 To provoke the history, give `trellis bench scenarios/hot-list.toml` the test's settings, and `faults` that cut `$leader` off for 9 s of every 15.

@@ -130,9 +130,13 @@ fn deliver_calls(
 #[test]
 fn calls_and_tokens_match_their_fixtures() {
     trellis_fixtures::hold_postcard!("calls", (u64, HouseholdId, Call));
+    // Random bytes miss the list of blurred items.
+    let blurred = b"\x10\0\0\0\0\x21\x08\0\x01\0\x01\0\0\0\0\0\0\0\x09\x01\x07\0\0\0\x02\0\0\0\0\0\0\0\0";
     trellis_fixtures::hold(
         "tokens",
-        trellis_fixtures::random_bytes().map(|it| it[1..][..usize::from(it[0])].into()),
+        trellis_fixtures::random_bytes()
+            .map(|it| it[1..][..usize::from(it[0])].into())
+            .chain([blurred.into()]),
         |bytes| {
             let (token, mut encoded_again) = (trellis_lattice::Token::read(bytes).ok()?, Vec::new());
             token.write(&mut encoded_again);

@@ -57,7 +57,7 @@ impl Items {
         pile: Pile,
         rows: &[Row],
     ) -> Result<(), Rejected> {
-        let Some(own) = terms.own.filter(|it| !it.blurred.is_empty() && it.items.may_have(item)) else {
+        let Some(own) = terms.own.filter(|it| it.blurred_for(item).is_some()) else {
             return Ok(());
         };
         let (counted, saw) = (pile.count(Point::Merged), self.saw_of(terms, item));
@@ -91,7 +91,7 @@ impl Items {
         let is_open = |_: &_| !terms.accepted.is_resent && !terms.was_answered();
         let Some(wider) = terms.submission.token.enclosed().filter(is_open) else { return Ok(false) };
         let (counted, saw) = (pile.count(Point::Merged), self.saw_of(terms, item));
-        let blurred = wider.own().filter(|it| it.items.may_have(item)).map(|it| &it.blurred);
+        let blurred = wider.own().and_then(|it| it.blurred_for(item));
         let whole = wider.own().into_iter().flat_map(|own| &own.whole);
         let shown = whole.filter(|it| it.is_shown && it.item == ItemKey::of(item));
         let mut told = shown.map(|it| &it.seen).chain(blurred).flat_map(Seen::iter);

@@ -6,6 +6,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Name;
+use super::blur::BlurredItems;
 use crate::items::MAX_BATCH;
 use crate::spans::Spans;
 use crate::{Seen, Span};
@@ -22,6 +23,8 @@ pub(crate) struct OwnEdits {
     pub spans: Spans,
     /// Covers what there was no room for. Among these dots the token cannot tell which it has seen.
     pub blurred: Seen,
+    /// The only items for which that is so. Without them it is so for all of `items`.
+    pub blurred_items: Option<BlurredItems>,
     /// Has every item that any of them is about.
     pub items: ItemFilter,
     /// Oldest first.
@@ -54,11 +57,11 @@ impl OwnEdits {
 
     /// Keeps its memory.
     pub fn clear(&mut self) {
-        let Self { spans, blurred, items, whole } = self;
+        let Self { spans, blurred, blurred_items, items, whole } = self;
         spans.clear();
         blurred.clear();
         whole.clear();
-        *items = ItemFilter::default();
+        (*items, *blurred_items) = (ItemFilter::default(), None);
     }
 
     pub fn extend(&mut self, spans: impl IntoIterator<Item = Span>, items: ItemFilter) {
@@ -86,21 +89,55 @@ impl OwnEdits {
             let older = &self.whole[..self.whole.len() - newest];
             let dropped = self.whole.remove(older.iter().position(|it| !it.is_shown).unwrap_or(0));
             if dropped.is_shown {
-                self.blurred.join(&dropped.seen);
-                self.items.join(ItemFilter::of(dropped.item.in_a_name()));
+                self.blur_item(dropped.item, &dropped.seen);
             }
         }
     }
 
+    /// Among these dots it cannot tell which of the item's edits it has seen.
+    pub fn blurred_for(&self, item: &[u8]) -> Option<&Seen> {
+        let is_listed = || self.blurred_items.as_ref().is_none_or(|it| it.has(ItemKey::of(item)));
+        (!self.blurred.is_empty() && self.items.may_have(item) && is_listed()).then_some(&self.blurred)
+    }
+
+    pub fn blur_item(&mut self, item: ItemKey, seen: &Seen) {
+        self.blurred.join(seen);
+        self.items.join(ItemFilter::of(item.in_a_name()));
+        self.blurred_items = self.blurred_items.take().and_then(|it| it.with(item));
+    }
+
+    /// A span does not say of which items its edits are.
+    fn blur_old_spans(&mut self, newest: usize) {
+        let dropped = self.spans.keep_newest(newest);
+        if !dropped.is_empty() {
+            self.blurred.join(&dropped);
+            self.blurred_items = None;
+        }
+    }
+
+    pub fn join_but_for_spans(&mut self, other: &Self) {
+        self.blurred_items = match (self.blurred_items.take(), &other.blurred_items) {
+            (Some(ours), Some(theirs)) => ours.joined(theirs),
+            (ours, None) => ours.filter(|_| other.blurred.is_empty()),
+            (None, theirs) => theirs.clone().filter(|_| self.blurred.is_empty()),
+        };
+        self.blurred.join(&other.blurred);
+        self.items.join(other.items);
+        other.whole.iter().for_each(|it| self.note_whole(it.clone()));
+    }
+
     pub fn make_room_for_an_answer(&mut self) {
-        self.blurred.join(&self.spans.keep_newest(MAX_SPANS));
+        self.blur_old_spans(MAX_SPANS);
     }
 
     /// Lets `saw` stand for as much as it can, and bounds the rest.
     pub fn shorten(&mut self, saw: &mut Seen) {
         self.spans.move_into(saw);
-        self.blurred.join(&self.spans.keep_newest(MAX_SPANS + SPANS_OF_AN_ANSWER));
+        self.blur_old_spans(MAX_SPANS + SPANS_OF_AN_ANSWER);
         self.blurred.retain(|dot| !saw.has(dot));
+        if self.blurred.is_empty() {
+            self.blurred_items.iter_mut().for_each(BlurredItems::clear);
+        }
         self.whole.retain(|it| !saw.covers(&it.seen));
         if self.is_empty() {
             self.clear();

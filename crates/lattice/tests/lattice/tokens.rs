@@ -120,20 +120,68 @@ fn a_blurred_token_is_refused_where_others_edits_are_lacking_but_not_for_its_own
     }
 }
 
-/// Only the eggs are blurred, so the removal could take Ann's milk and leave Bob's.
+/// Only the eggs are blurred, so the removal takes Ann's milk and leaves Bob's.
 #[test]
-fn known_issue_a_token_that_is_blurred_for_one_item_is_too_old_for_another() {
-    for (bobs_item, has_reached_west) in [("milk", true), ("tea", false)] {
+fn a_token_that_is_blurred_for_one_item_is_taken_for_another() {
+    for (bobs_item, has_reached_west) in [("milk", true), ("milk", false), ("tea", false)] {
         let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list_of_format_6), Session::default());
         let bobs = east.plain(add(bobs_item, 5));
         has_reached_west.then(|| west.apply(&bobs));
         ann.edit(&mut west, add("tea", 1)).unwrap();
         west.plain(add("jam", 1));
         ann.edit(&mut west, add("milk", 1)).unwrap();
-        assert!(ann.clone().edit(&mut west.clone(), REMOVE).is_ok());
 
         ann.token.join(&Token::blurred(&[ItemKey::of(b"eggs")], &east.frontier().seen));
-        assert_eq!(ann.edit(&mut west, REMOVE), Err(Rejected::TokenTooOld), "{bobs_item}");
+        assert_eq!(ann.edit(&mut west, REMOVE), Ok(()), "{bobs_item}");
+        if !has_reached_west {
+            assert_eq!(ann.edit(&mut west, Edit::Remove { item: "eggs" }), Err(Rejected::TokenTooOld));
+        }
+        west.merge(&east);
+        assert_eq!(west.shown().quantity("milk"), if bobs_item == "milk" { 5 } else { 0 });
+    }
+}
+
+/// Gives the token after `brief` claims of so many jars in format 6. Bob has added to each, and to the milk.
+fn told_of_jars(west: &mut Replica, count: usize) -> Token {
+    let mut token = Token::default();
+    token.extend();
+    west.plain(add("milk", 5));
+    for jar in (0..count).map(|nth| format!("jar {nth}")) {
+        west.plain(add(&jar, 1));
+        token.list_blurred_items();
+        token.show_items(&[ItemKey::of(jar.as_bytes())], &west.frontier(), west.object.clock(), &[]);
+    }
+    token
+}
+
+#[test]
+fn a_token_lists_256_items_that_it_has_had_no_room_for_and_then_doubts_all() {
+    for (count, result) in [(32, Ok(())), (32 + 255, Ok(())), (32 + 257, Err(Rejected::TokenTooOld))] {
+        let (mut west, mut ann) = (Replica::list_of_format_6(1), Session::default());
+        ann.token = told_of_jars(&mut west, count);
+        ann.edit(&mut west, add("milk", 1)).unwrap();
+        assert!(ann.bytes() < 2000, "{} bytes", ann.bytes());
+        assert_eq!(ann.edit(&mut west, REMOVE), result, "{count}");
+        assert_eq!(west.shown().quantity("milk"), if result.is_ok() { 5 } else { 6 });
+        for jar in (0..count - 32).map(|nth| format!("jar {nth}")) {
+            assert_eq!(ann.edit(&mut west, Edit::Remove { item: &jar }), Err(Rejected::TokenTooOld));
+        }
+    }
+}
+
+#[test]
+fn a_join_is_blurred_for_the_items_of_both_tokens_whether_or_not_they_list_them() {
+    let mut west = Replica::list_of_format_6(1);
+    ["milk", "eggs"].into_iter().for_each(|item| _ = west.plain(add(item, 5)));
+    let [milk, eggs] = [b"milk", b"eggs"].map(|it| Token::blurred(&[ItemKey::of(it)], &west.frontier().seen));
+    let unlisted = eggs.clone().without_blurred_items();
+    assert!(eggs.needs_format_6() && !unlisted.needs_format_6());
+    for (first, second) in [(&milk, &eggs), (&milk, &unlisted), (&unlisted, &milk)] {
+        let mut ann = Session { token: first.clone(), ..Session::default() };
+        ann.token.join(second);
+        for item in ["milk", "eggs"] {
+            assert_eq!(ann.edit(&mut west, Edit::Remove { item }), Err(Rejected::TokenTooOld));
+        }
     }
 }
 

@@ -21,9 +21,18 @@ impl<O: Object> Visit<'_, O> {
         self.shorten(&mut token);
         self.extend_token(&mut token);
         self.note_epoch(&mut token, frontier);
+        if self.cx.format() >= FORMAT_6 {
+            token.list_blurred_items();
+        }
         token.show_items(items, frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
         self.note_spread(&mut token);
         token
+    }
+
+    /// For such an answer from the record, if it is not known how many of the agreed edits its step had seen.
+    pub fn blur_items(&self, items: &[ItemKey], agreed: &Frontier) -> Token {
+        let token = Token::blurred(items, &agreed.seen);
+        if self.cx.format() >= FORMAT_6 { token } else { token.without_blurred_items() }
     }
 
     /// For an answer that shows the object at this frontier, which covers the token.
