@@ -76,6 +76,15 @@ impl Misled {
     }
 }
 
+/// The median of the regions' leads. Where a region's nodes differ, it votes with any of them, by which are in reach.
+fn possible_votes(regions: &[Vec<u64>], majority: usize) -> BTreeSet<u64> {
+    let has_majority = |holds: &dyn Fn(&u64) -> bool| {
+        regions.iter().filter(|leads| leads.iter().any(holds)).count() >= majority
+    };
+    let is_median = |lead: &u64| has_majority(&|it| it >= lead) && has_majority(&|it| it <= lead);
+    regions.iter().flatten().copied().filter(is_median).collect()
+}
+
 const MAX_RIGHT_CLOCK_ERROR_MICROS: u64 = 10_000;
 
 impl World {
@@ -124,21 +133,19 @@ impl World {
     }
 
     fn note_common_lead(&mut self) {
-        let lead_of = |region| self.shape.nodes_in(region).map(|node| self.lead_micros(node)).max();
-        let (mut sorted, now) =
-            (Vec::from_iter((0..self.shape.regions).filter_map(lead_of)), self.unix_micros());
-        sorted.sort_unstable();
-        let of_all = sorted.first().copied().unwrap_or(0);
-        let of_most = sorted.iter().rev().nth(self.shape.majority() - 1).copied().unwrap_or(0);
+        let leads_in =
+            |region| Vec::from_iter(self.shape.nodes_in(region).map(|node| self.lead_micros(node)));
+        let regions = Vec::from_iter((0..self.shape.regions).map(leads_in));
+        let of_all = regions.iter().filter_map(|it| it.iter().copied().max()).min().unwrap_or(0);
+        let (of_most, now) = (possible_votes(&regions, self.shape.majority()), self.unix_micros());
         let Misled { common_leads, majority_leads, .. } = &mut self.misled;
-        for (leads, lead) in [(common_leads, of_all), (majority_leads, of_most)] {
-            if leads.last().is_none_or(|it| it.lead != lead) {
-                leads
-                    .last_mut()
-                    .into_iter()
-                    .for_each(|it| it.span.end = now + TIME_TO_HEAR_CLOCKS.as_micros() as u64);
-                leads.push(CommonLead { span: now..u64::MAX, lead });
+        for (leads, mut new) in [(common_leads, BTreeSet::from([of_all])), (majority_leads, of_most)] {
+            for open in leads.iter_mut().filter(|it| it.span.end == u64::MAX) {
+                if !new.remove(&open.lead) {
+                    open.span.end = now + TIME_TO_HEAR_CLOCKS.as_micros() as u64;
+                }
             }
+            leads.extend(new.into_iter().map(|lead| CommonLead { span: now..u64::MAX, lead }));
         }
     }
 
@@ -237,4 +244,12 @@ impl World {
         let shortest = self.dice.one_of(&[ms(100), HOUR * 2]);
         self.dice.span(shortest, longest)
     }
+}
+
+#[test]
+fn the_regions_have_one_vote_unless_the_nodes_of_a_region_differ() {
+    let votes = |regions: [Vec<u64>; 3]| Vec::from_iter(possible_votes(&regions, 2));
+    assert_eq!(votes([vec![0], vec![40], vec![900]]), [40]);
+    assert_eq!(votes([vec![0, 0], vec![0, 0], vec![7, 900]]), [0]);
+    assert_eq!(votes([vec![0, 0], vec![40, 400], vec![900, 900]]), [40, 400]);
 }
