@@ -14,9 +14,10 @@ No history of that search fails now, and there are no remainders or loans.
 
 - **Keeping less was weighed.** Rows that are exhausted even without the waiting decreases could go. But sets are layers, and a kept set offers those below it again.
 - **Kept sets are no rivals of the next round's.** At first [they were](bugs/kept-set-lowers-a-late-set.md).
+- **Kept rows never show.** At first [a late removal could free them](bugs/kept-rows-came-back.md).
 - **A seal is kept with the group.** Otherwise a removal could take a part of what a sum relies on.
 - **After an erase the group rests among the masks.** A late copy of one of its edits has the item's name, so it is noted and put to rest too.
-- **A group whose add never comes stays until the next checkout or erase.** A collection could drop it. But a removal that saw a decrease and not its add would then count otherwise before and after. So it stays, without text, and without making the store purge its files again.
+- **A group whose add never comes stays until the next checkout or erase.** It has no text, and does not make the store purge its files again.
 
 ## The sum
 

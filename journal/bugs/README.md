@@ -7,7 +7,6 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 
 Each says what is left, and whether a fix for that has been tried.
 
-- [A set that a checkout has kept lowers a set of the next round](kept-set-lowers-a-late-set.md)
 - [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](busy-lists-fill-memory.md)
@@ -513,6 +512,9 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A remove that was repeated under joined tokens took a later add](join-widened-a-repeated-remove.md)
 - [Late copies of erased decreases stalled the nodes](late-copies-rebuilt-an-erased-pile.md)
 - [A late copy kept erased text on every disk](late-copy-kept-erased-text.md)
+- [A late copy from a given-up disk kept erased text](late-removal-kept-an-erased-name.md)
+- [A set that a checkout has kept lowers a set of the next round](kept-set-lowers-a-late-set.md)
+- [What a checkout had kept came back, or was counted short](kept-rows-came-back.md)
 - [An erased edit went on waiting for one that had come](mask-missed-the-edit-that-it-awaited.md)
 - [Late heartbeats passed for a lost majority](late-heartbeats-passed-for-no-majority.md)
 - [A leaving node counted damaged peers as copies](leaving-node-counted-damaged-peers.md)

@@ -26,9 +26,4 @@ A sum keeps a rival for each stack, and tells them apart by their places.
 With only the first changed, seed 7271 of `an_awaited_edit_that_is_repeated_under_a_newer_token` failed: it showed 5, where the second still demanded the lowered 3.
 The twin of `sums.rs` agreed in 150,000 more histories, and seeds 0 to 3999 pass.
 
-**Cost.** The long tally's network has one stack. So a long item that has a kept set is counted from nothing at each edit, while several of its sets count. That was not measured.
-
-**What is left**, by reasoning and without a test:
-
-- A second checkout that keeps sets puts them in the same stack as those of the first. A decrease of the second round may then take more of a late add that it saw, though no more than with no checkouts.
-- If several decreases used up a kept set, and a removal takes some of them but not the set, what they had taken shows again beside a late set. A kept add does the same.
+**What it left.** Two corners still gave wrong answers, and a long item was counted from nothing at each edit. [A later fix](kept-rows-came-back.md) has a stack for each round, and kept sets never become rivals again.

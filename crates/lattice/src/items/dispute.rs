@@ -104,20 +104,11 @@ impl Remains<'_> {
         if !row.is_listed || notes.contains(Notes::IMPORTED) {
             return (is_spent, notes);
         }
-        let may_repeat = matches!(memory, Memory::Expired(_))
-            && row.kind.can_stand()
-            && !is_spent
-            && (!was_found_new(row) || has_mark());
+        let may_repeat =
+            memory != Memory::New && row.kind.can_stand() && !is_spent && self.forgotten.may_have_had(row);
         let may_cut = self.sum.is_some_and(|sum| may_cut_into(self.cx, sum, row));
         (is_spent, notes | Notes::MAY_REPEAT.when(may_repeat) | Notes::MAY_CUT_INTO_SUM.when(may_cut))
     }
-}
-
-/// Such an id's time may be forgotten while its row is on the way, with no fault.
-fn was_found_new(row: &Row) -> bool {
-    let notes = row.binding.notes();
-    notes.contains(Notes::OLD_ID_WAS_NEW)
-        || matches!(row.age, Age::DatedByANode(_)) && !notes.contains(Notes::REPEATS_A_NODES_ID)
 }
 
 /// Never so for a row whose replica had the sum's seal, as every sound one has.

@@ -130,7 +130,31 @@ impl Forgotten {
     /// Whether the row has come after its edit was forgotten. It may have text that was erased.
     #[inline]
     pub fn is_late_copy(&self, row: &Row) -> bool {
-        row.is_spent && row.age != Age::Old && self.recall(row.id, row.age) != Memory::New
+        row.age != Age::Old
+            && match row.is_spent {
+                true => self.recall(row.id, row.age) != Memory::New,
+                false => self.may_be_late_copy(row, row.binding.notes()),
+            }
+    }
+
+    /// The same for a row that is not stored as spent, and has these notes. A removal is never noted as a repeat.
+    #[inline]
+    pub fn may_be_late_copy(&self, row: &Row, notes: Notes) -> bool {
+        match row.kind {
+            Kind::Remove | Kind::Unset => self.may_have_had(row),
+            kind => kind != Kind::Count && notes.contains(Notes::MAY_REPEAT),
+        }
+    }
+
+    /// Whether it cannot tell if another copy of the row's edit was taken.
+    pub fn may_have_had(&self, row: &Row) -> bool {
+        // Such an id's time may be forgotten while its row is on the way, with no fault.
+        let was_found_new = |notes: Notes| {
+            notes.contains(Notes::OLD_ID_WAS_NEW)
+                || matches!(row.age, Age::DatedByANode(_)) && !notes.contains(Notes::REPEATS_A_NODES_ID)
+        };
+        matches!(self.recall(row.id, row.age), Memory::Expired(_))
+            && (!was_found_new(row.binding.notes()) || self.has_mark(row.id, row.age))
     }
 
     /// Whether an edit was taken whose id had this time, and the same 16 bits.

@@ -17,7 +17,7 @@ pub fn send(replica: &mut Replica, request: &EditRequest, token: &mut Token) -> 
     sent
 }
 
-fn entry_of(leader: &Replica, operation: Operation) -> Entry {
+pub fn entry_of(leader: &Replica, operation: Operation) -> Entry {
     Entry { operation: Some(operation.encode()), ..leader.entry() }
 }
 
@@ -390,7 +390,7 @@ fn a_decrease_takes_only_its_rest_from_a_late_set_that_it_saw() {
 
 /// Bob's set has seen Ann's decrease at north, and not her set.
 #[test]
-fn a_kept_set_whose_decrease_is_removed_is_a_rival_again() {
+fn a_kept_set_whose_decrease_is_removed_does_not_show() {
     let ([mut west, mut east, mut north], mut ann) =
         ([1, 2, 3].map(Replica::list_of_format_6), Token::default());
     send(&mut east, &sealed(1, &[Edit::Add { item: "tea", quantity: 1 }]), &mut ann);

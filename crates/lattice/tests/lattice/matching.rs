@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use crate::oracle::{Edit, EditKey, Op, Oracle};
 
 pub struct Matching<'e, 'a> {
-    /// Of each unit, the edits that give it. A unit of a set is given by every set that is large enough,
-    /// among those of past rounds or among the others.
+    /// Of each unit, the edits that give it. A unit of a set is given by every set of its round that is large enough.
     units: Vec<Vec<&'e Edit<'a>>>,
     /// Each decrease, with the units that it has seen.
     decreases: Vec<(&'e Edit<'a>, Vec<usize>)>,
@@ -22,13 +21,18 @@ fn amount(edit: &Edit) -> i64 {
 
 impl<'e, 'a> Matching<'e, 'a> {
     pub fn of(oracle: &Oracle, item: &str, standing: &'e [Edit<'a>]) -> Self {
-        let edits = || standing.iter().filter(|it| it.item == item);
+        let lapsed = oracle.lapsed(item, standing);
+        let edits = standing.iter().filter(|it| it.item == item && !lapsed.contains(&it.key()));
+        Self::of_all(oracle, &Vec::from_iter(edits))
+    }
+
+    pub fn of_all(oracle: &Oracle, edits: &[&'e Edit<'a>]) -> Self {
+        let edits = || edits.iter().copied();
         let sets = || edits().filter(|it| matches!(it.op, Op::Set(_)));
         let adds = edits().filter(|it| matches!(it.op, Op::Change(1..)));
         let mut units = Vec::from_iter(adds.flat_map(|it| (0..amount(it)).map(move |_| vec![it])));
-        let past = oracle.past_sets(&Vec::from_iter(edits()));
-        for is_past in [false, true] {
-            let rivals = || sets().filter(|it| past.contains(&it.key()) == is_past);
+        for round in BTreeSet::from_iter(sets().map(|it| oracle.round_of(it))) {
+            let rivals = || sets().filter(|it| oracle.round_of(it) == round);
             for nth in 0..rivals().map(amount).max().unwrap_or(0) {
                 units.push(rivals().filter(|it| amount(it) > nth).collect());
             }

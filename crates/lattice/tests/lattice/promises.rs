@@ -5,7 +5,7 @@
 //!
 //! In format 6 it shows just the most that they can come to in an order in which each decrease follows what it has seen.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::oracle::Op;
 
@@ -13,8 +13,10 @@ use crate::oracle::Op;
 const MAX_STATES: usize = 300;
 const MAX_DECREASES: usize = 8;
 
-/// An edit, and whether it is a set of a past round. Those are rivals only of each other.
-pub type Step = (Op, bool);
+/// An edit and its round. A set is a rival only of the sets of its own.
+pub type Step = (Op, usize);
+/// Each round's largest set.
+type Largest = BTreeMap<usize, i64>;
 
 /// The most of the [`quantities`], if only the decreases must follow what they have seen.
 ///
@@ -35,17 +37,17 @@ pub fn most(ops: &[Step], follows: impl Fn(usize, usize) -> bool) -> Option<i64>
         };
         let all = || increases.iter().chain(&decreases).copied();
         let order = all().filter(|at| is_early(*at)).chain(all().filter(|at| !is_early(*at)));
-        order.fold((0, [0; 2]), |state, at| after(state, ops[at])).0
+        order.fold((0, Largest::new()), |state, at| after(state, ops[at])).0
     };
     (0..1 << decreases.len()).map(quantity).max()
 }
 
-/// The quantity and the largest set of each sort, after one more edit.
-fn after((quantity, mut largest): (i64, [i64; 2]), (op, is_past): Step) -> (i64, [i64; 2]) {
+/// The quantity and the largest sets, after one more edit.
+fn after((quantity, mut largest): (i64, Largest), (op, round): Step) -> (i64, Largest) {
     match op {
         Op::Change(by) => ((quantity + by).max(0), largest),
         Op::Set(to) => {
-            let rival = &mut largest[usize::from(is_past)];
+            let rival = largest.entry(round).or_default();
             let above = (to - *rival).max(0);
             *rival += above;
             (quantity + above, largest)
@@ -63,12 +65,12 @@ pub fn quantities(ops: &[Step], follows: impl Fn(usize, usize) -> bool) -> Optio
     let earlier = all().map(|at| all().filter(|it| follows(at, *it)).map(|it| 1 << it).sum());
     let earlier: Vec<u64> = earlier.collect();
     // The edits so far, their quantity, and their largest set.
-    let mut states = BTreeSet::from([(0_u64, 0, [0; 2])]);
+    let mut states = BTreeSet::from([(0_u64, 0, Largest::new())]);
     for _ in ops {
         let mut next = BTreeSet::new();
         for (done, quantity, largest) in states {
             for at in all().filter(|at| done & 1 << at == 0 && earlier[*at] & !done == 0) {
-                let (quantity, largest) = after((quantity, largest), ops[at]);
+                let (quantity, largest) = after((quantity, largest.clone()), ops[at]);
                 next.insert((done | 1 << at, quantity, largest));
             }
         }

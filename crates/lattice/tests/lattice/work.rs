@@ -5,6 +5,7 @@ use std::time::Duration;
 use trellis_lattice::list::{Edit, MAX_BATCH, Operation};
 use trellis_lattice::{EditRequest, Object, Rejected, RequestId, Token};
 
+use crate::carried;
 use crate::replica::{Entry, FORMATS, NewList, Replica, Sent, id, sealed};
 
 const MAX_AFTER: u64 = 1000;
@@ -214,6 +215,28 @@ fn an_item_that_keeps_selling_out_is_not_searched_again() {
             list.everywhere = list.have.clone();
             assert!(serial < 50 || list.object.excess_work().is_zero(), "the second copy of edit {serial}");
         }
+    }
+}
+
+/// Ann's set and her decrease are kept, since the checkout lacks her add. Bob's set may have seen that decrease alone.
+#[test]
+fn the_sets_of_past_rounds_cost_a_long_item_no_pass() {
+    for has_lapsed in [false, true] {
+        let ([mut west, mut east, mut north], set) =
+            ([1, 2, 3].map(Replica::list_of_format_6), |quantity| Edit::Set { item: "milk", quantity });
+        let (_, mut ann) = adds_behind_a_cut(&mut east, 0);
+        carried::send(&mut west, &sealed(2, &[set(3)]), &mut ann);
+        match has_lapsed {
+            true => west.apply(&carried::send(&mut north, &carried::change(3, -9), &mut ann).unwrap()),
+            false => _ = carried::send(&mut west, &carried::change(3, -9), &mut ann),
+        }
+        carried::check_out(&mut west);
+        west.apply(&north.plain(set(5)));
+        for nth in 0..5000 {
+            west.plain(Edit::Change { item: "milk", by: [2, -1][nth % 2] });
+            assert!(nth < 50 || west.object.excess_work().is_zero(), "edit {nth}");
+        }
+        assert_eq!(west.shown().quantity("milk"), 2505);
     }
 }
 

@@ -11,18 +11,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::carry::{PAST_PLACE, exhausted, past_sets};
+use super::carry::exhausted;
+use super::past;
 use super::seal;
 use super::taking::{self, Taking};
-use crate::items::binding::{NewBinding, Order};
+use crate::items::binding::{Binding, NewBinding, Order};
 use crate::items::carry::{is_carried, waits};
 use crate::items::count::Fate;
 use crate::items::pile::Pile;
 use crate::items::row::{Kind, Row};
 use crate::items::sum::{
-    MAX_SUBTOTALS, Numbers, Role, Sum, Summed, blocks, describing, is_made, made, sealing, spend, subtotals,
+    MAX_PAST_ROUNDS, MAX_SUBTOTALS, Numbers, Role, Sum, Summed, blocks, describing, is_made, made, sealing,
+    spend, subtotals,
 };
 use crate::{Cut, Dot, EditId, Origin, Seen, Span};
+
+/// Whether no sum can stand for the rows, until a checkout or a removal takes those of past rounds.
+pub(in crate::items) fn must_wait(pile: Pile, rows: &[(Row, Fate)]) -> bool {
+    let mut sets = rows.iter().filter(|it| it.1 != Fate::Spent && it.0.kind == Kind::Set);
+    sets.any(|it| it.0.binding.order().past_round > MAX_PAST_ROUNDS)
+        || !past::lapsed(pile.cx, rows).is_empty()
+}
 
 /// Sums what is sealed, and seals more. The rows that it replaces are spent.
 pub(in crate::items) fn step(
@@ -84,9 +93,8 @@ struct Plan {
     /// The decreases that stay and have taken from rows that go, and how much together.
     advanced: Vec<usize>,
     advance: i64,
-    /// The sets of this round, and those of past ones.
-    stacks: [Stack; 2],
-    has_past_sets: bool,
+    /// By their [rounds](past::round_of).
+    stacks: BTreeMap<u64, Stack>,
 }
 
 /// The sealed sets that are each other's rivals.
@@ -113,7 +121,7 @@ impl Plan {
     fn of(pile: Pile, rows: &[(Row, Fate)], sealed: &Seen, passed: &Seen) -> Option<Self> {
         let (row, by_id) = (|at: usize| &rows[at].0, ById::of(rows));
         let flows = Flows::of(pile, rows, &by_id, sealed, passed);
-        let Taking { flow, lots, takers, sights, past_sets: past } = &flows.taking;
+        let Taking { flow, lots, takers, sights, rounds } = &flows.taking;
         let sees_any = |taker: usize, keys: &BTreeSet<_>| {
             sights[taker].iter().any(|it| keys.range(it.0..=it.1).next().is_some())
         };
@@ -130,16 +138,19 @@ impl Plan {
 
         let is_set = |at: &usize| rows[*at].1 == Fate::Counts && row(*at).kind == Kind::Set;
         let sets = Vec::from_iter((0..rows.len()).filter(is_set).filter(|at| sealed.has(row(*at).dot)));
-        let stack_of = |at: usize| usize::from(past.contains(&at));
-        let mut stacks = [0, 1].map(|nth| {
-            let rivals = sets.iter().copied().filter(|at| stack_of(*at) == nth);
-            let largest = rivals.max_by_key(|at| (row(*at).amount, row(*at).dot));
-            Stack { largest, amount: largest.map_or(0, |at| row(at).amount), ..Stack::default() }
-        });
-        let sealed_amounts = stacks.each_ref().map(|it| it.amount);
+        let stack_of = |at: usize| rounds.get(&at).copied().unwrap_or(0);
+        let mut stacks = BTreeMap::<u64, Stack>::new();
+        for &at in &sets {
+            let stack = stacks.entry(stack_of(at)).or_default();
+            if stack.largest.is_none_or(|it| (row(it).amount, row(it).dot) <= (row(at).amount, row(at).dot)) {
+                (stack.largest, stack.amount) = (Some(at), row(at).amount);
+            }
+        }
+        let sealed_amounts = BTreeMap::from_iter(stacks.iter().map(|(round, it)| (*round, it.amount)));
+        let sealed_amount = |at: usize| sealed_amounts.get(&stack_of(at)).copied().unwrap_or(0);
         // Whoever has seen a set has seen the smaller ones.
         let is_sealed = |at: usize| {
-            if is_set(&at) { row(at).amount <= sealed_amounts[stack_of(at)] } else { sealed.has(row(at).dot) }
+            if is_set(&at) { row(at).amount <= sealed_amount(at) } else { sealed.has(row(at).dot) }
         };
         let mut unsealed = keys_of(&|at| !is_sealed(at));
         let stays = |taker: usize, unsealed: &BTreeSet<_>| {
@@ -167,7 +178,7 @@ impl Plan {
         plan.summed.extend(takers.iter().zip(&staying).filter(|it| !it.1).map(|it| it.0));
         for (lot, &at) in lots.iter().enumerate() {
             let (state, amount) = (flows.state(at), row(at).amount);
-            let (stack, mut taken) = (&mut stacks[stack_of(at)], 0);
+            let (stack, mut taken) = (stacks.entry(stack_of(at)).or_default(), 0);
             let is_unsealed = flow.keys(lot).iter().any(|key| unsealed.contains(key));
             if state == State::Served && !is_unsealed {
                 for (taker, share) in flow.users(lot) {
@@ -191,11 +202,11 @@ impl Plan {
             }
         }
         let is_contested = |at: &usize| {
-            let stack = &stacks[stack_of(*at)];
+            let stack = &stacks[&stack_of(*at)];
             (stack.used + 1..=stack.contested).contains(&row(*at).amount)
         };
         plan.summed.extend(sets.iter().filter(|at| !is_contested(at)));
-        Some(Self { stacks, has_past_sets: !past.is_empty(), ..plan })
+        Some(Self { stacks, ..plan })
     }
 
     /// `home` is the dot of the seal, which the rows without a dot of their own get.
@@ -266,20 +277,21 @@ impl Plan {
         };
         summed.add(Row { id: EditId::SUM, ..made(Role::Anchor, home, Kind::Add, 0, 0) });
         // A set stays as the rival of concurrent ones. One decrease falls short, so that the sets are still exhausted.
-        let stacks = || self.stacks.iter().zip([(Role::UsedSet, 0), (Role::UsedPastSet, PAST_PLACE)]);
-        // That of past rounds stays even if it is of nothing, in place of the kept decreases that set those apart.
-        let stays = |stack: &Stack, place| stack.used > 0 || place == PAST_PLACE && self.has_past_sets;
-        for (stack, (role, place)) in stacks().filter(|(stack, (_, place))| stays(stack, *place)) {
-            summed.add(Row { id: EditId::SUM, ..made(role, home, Kind::Set, place, stack.used) });
+        let of_round = |round: &u64| Binding::default().with_past_round(*round);
+        for (round, stack) in self.stacks.iter().filter(|it| it.1.used > 0) {
+            let set = made(Role::UsedSet, home, Kind::Set, 0, stack.used);
+            summed
+                .rows
+                .push((Row { id: EditId::SUM, part: set.part + *round as u8, ..set }, of_round(round)));
         }
-        let used: i64 = self.stacks.iter().map(|it| it.used).sum();
+        let used: i64 = self.stacks.values().map(|it| it.used).sum();
         summed.rows.extend((used > 0).then(|| decrease(Role::TakenBack, home, used + 1, Some(EditId::SUM))));
-        for (stack, (_, place)) in stacks() {
+        for (round, stack) in &self.stacks {
             let Some(set) = stack.served_set().map(|at| rows[at].0) else { continue };
-            summed.add(made(Role::LargestSet, set.dot, Kind::Set, place, set.amount));
+            summed.rows.push((made(Role::LargestSet, set.dot, Kind::Set, 0, set.amount), of_round(round)));
             summed.rows.extend((stack.taken > 0).then(|| decrease(Role::Debt, set.dot, stack.taken, None)));
         }
-        let served_sets = self.stacks.iter().filter_map(Stack::served_set).map(|at| rows[at].0.dot);
+        let served_sets = self.stacks.values().filter_map(Stack::served_set).map(|at| rows[at].0.dot);
         // No exhausted decrease has seen the dot of a served increase.
         let served = self.left.iter().map(|it| it.0).chain(served_sets);
         if let Some(dot) = served.min().filter(|_| self.advance > 0) {
@@ -333,12 +345,7 @@ impl Flows {
                 && copies(*at).any(|it| seal::has_seen_all(pile.cx, &it, sealed))
         };
         let late = BTreeSet::from_iter(open.iter().copied().filter(is_late));
-        let past = past_sets(pile.cx, rows);
-        let without = |left_out: &BTreeSet<usize>| {
-            let mut rows = rows.to_vec();
-            left_out.iter().for_each(|at| rows[*at].1 = Fate::Spent);
-            taking::take_with(pile.cx, &rows, past.clone())
-        };
+        let without = |left_out: &BTreeSet<usize>| taking::take_without(pile.cx, rows, left_out);
         let taking = without(&late);
         let used_up = if open == late { exhausted(&taking) } else { exhausted(&without(&open)) };
         Self { exhausted: exhausted(&taking), taking, open, used_up }

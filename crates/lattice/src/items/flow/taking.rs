@@ -3,22 +3,20 @@
 //! An add is one lot, with the key of each of its copies.
 //!
 //! Concurrent sets are layers. Each adds what it has above the next smaller, and whoever has seen one has seen all below it.
-//! The sets that a checkout has [kept](super::carry) are a stack of their own, since a set has no rival in another round.
+//! The sets of each [past](super::past) round are a stack of their own, since a set has no rival in another round.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::{SmallVec, smallvec};
 
-use super::carry::past_sets;
 use super::network::{Flow, Key, Keys, Sight};
+use super::past::{self, is_kept_increase};
 use crate::items::count::{Context, Effect, Fate};
 use crate::items::row::{Kind, Row};
 use crate::{EditId, Origin};
 
 /// No row has a dot of this origin.
 const LAYERS: u64 = Origin::RETIRED.0;
-/// Where the layers of past rounds start in that chain. It is above every amount.
-const PAST_LAYERS: u64 = 1 << 63;
 
 pub(in crate::items) struct Taking {
     pub flow: Flow,
@@ -26,8 +24,8 @@ pub(in crate::items) struct Taking {
     pub lots: Vec<usize>,
     pub takers: Vec<usize>,
     pub sights: Vec<Sight>,
-    /// The sets of past rounds, with all their copies.
-    pub past_sets: BTreeSet<usize>,
+    /// The [round](past::round_of) of every copy of a set.
+    pub rounds: BTreeMap<usize, u64>,
 }
 
 pub(in crate::items) fn key_of(add: &Row) -> Key {
@@ -38,12 +36,22 @@ fn is_standing(fate: Fate) -> bool {
     fate != Fate::Spent
 }
 
-/// The order is that of the dots, so that every replica shares the lots out alike.
+/// Without the rows that have [lapsed](past).
 pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
-    take_with(cx, rows, past_sets(cx, rows))
+    match past::lapsed(cx, rows) {
+        lapsed if lapsed.is_empty() => take_all(cx, rows),
+        lapsed => take_without(cx, rows, &lapsed),
+    }
 }
 
-pub(super) fn take_with(cx: Context, rows: &[(Row, Fate)], past_sets: BTreeSet<usize>) -> Taking {
+pub(super) fn take_without(cx: Context, rows: &[(Row, Fate)], left_out: &BTreeSet<usize>) -> Taking {
+    let mut rows = rows.to_vec();
+    left_out.iter().for_each(|at| rows[*at].1 = Fate::Spent);
+    take_all(cx, &rows)
+}
+
+/// The order is that of the dots, so that every replica shares the lots out alike.
+pub(super) fn take_all(cx: Context, rows: &[(Row, Fate)]) -> Taking {
     let mut order = Vec::from_iter((0..rows.len()).filter(|at| is_standing(rows[*at].1)));
     order.sort_by_key(|at| (rows[*at].0.dot, rows[*at].0.part));
     let of = |kind| order.iter().copied().filter(move |at| rows[*at].0.kind == kind);
@@ -63,17 +71,25 @@ pub(super) fn take_with(cx: Context, rows: &[(Row, Fate)], past_sets: BTreeSet<u
         flow.add_lot(Keys::from_iter(copies.map(key_of)), row.amount);
         lots.push(at);
     }
-    let stacks = [(0, false), (PAST_LAYERS, true)].map(|(base, is_past)| {
-        let mut sets = Vec::from_iter(of(Kind::Set).filter(|at| past_sets.contains(at) == is_past));
-        sets.sort_by_key(|at| rows[*at].0.amount);
-        (base, sets)
-    });
-    for (base, sets) in &stacks {
-        let (mut layers, mut below) = (Vec::from_iter(sets.iter().copied().filter(speaks)), 0);
+    let copies = |at: usize| with_id(rows[at].0.id).filter(move |it| rows[*it].0.is_copy_of(&rows[at].0));
+    let round_of = |at: usize| past::round_of(copies(at).chain([at]).map(|it| rows[it].0));
+    let rounds = BTreeMap::from_iter(of(Kind::Set).map(|at| (at, round_of(at))));
+    let mut sets = Vec::from_iter(of(Kind::Set));
+    sets.sort_by_key(|at| (rounds[at], rows[*at].0.amount));
+    // Each with the number of layers before it. A layer's number is that of the last set of its amount.
+    let mut stacks = Vec::<(u64, &[usize])>::new();
+    for stack in sets.chunk_by(|a, b| rounds[a] == rounds[b]) {
+        stacks.push((stacks.last().map_or(0, |(base, below)| base + below.len() as u64), stack));
+    }
+    let layer_of = |(base, stack): (u64, &[usize]), amount: i64| {
+        base + stack.partition_point(|at| rows[*at].0.amount <= amount) as u64
+    };
+    for &stack in &stacks {
+        let (mut layers, mut below) = (Vec::from_iter(stack.1.iter().copied().filter(speaks)), 0);
         layers.dedup_by_key(|at| rows[*at].0.amount);
         for at in layers {
             let amount = rows[at].0.amount;
-            let key = (LAYERS, base | amount as u64, 0);
+            let key = (LAYERS, layer_of(stack, amount), 0);
             flow.add_lot(smallvec![key], amount - std::mem::replace(&mut below, amount));
             lots.push(at);
         }
@@ -96,9 +112,9 @@ pub(super) fn take_with(cx: Context, rows: &[(Row, Fate)], past_sets: BTreeSet<u
                 let adds = with_id(id).filter(speaks).map(|it| &rows[it].0).filter(|it| it.kind == Kind::Add);
                 ranges.extend(adds.map(|it| (key_of(it), key_of(it))));
             }
-            for (base, sets) in &stacks {
-                let top = sets.iter().map(|at| &rows[*at].0).rfind(|it| cx.covers(binding, it));
-                ranges.extend(top.map(|it| range(LAYERS, *base, base | it.amount as u64)));
+            for &stack in &stacks {
+                let top = stack.1.iter().map(|at| &rows[*at].0).rfind(|it| cx.covers(binding, it));
+                ranges.extend(top.map(|it| range(LAYERS, stack.0, layer_of(stack, it.amount))));
             }
             sight.extend(ranges.into_iter().filter(|it| it.0 <= it.1));
         }
@@ -115,7 +131,7 @@ pub(super) fn take_with(cx: Context, rows: &[(Row, Fate)], past_sets: BTreeSet<u
         flow.add_taker(sight, row.amount.saturating_neg());
         takers.push(at);
     }
-    Taking { flow, lots, takers, sights, past_sets }
+    Taking { flow, lots, takers, sights, rounds }
 }
 
 /// Of the rows that count.
@@ -131,7 +147,7 @@ pub(in crate::items) fn effect(cx: Context, rows: &[Row], fates: &[Fate]) -> Eff
 }
 
 /// Lets each decrease take in turn, which needs no memory. That is a maximum unless one falls short while another could
-/// make room for it. None if it may not be, or if there are layers or second copies.
+/// make room for it. None if it may not be, or if there are layers, second copies or kept increases.
 #[inline]
 fn effect_at_once(cx: Context, rows: &[Row], fates: &[Fate]) -> Option<Effect> {
     let counting = || rows.iter().zip(fates).filter(|it| *it.1 == Fate::Counts).map(|it| it.0);
@@ -140,6 +156,9 @@ fn effect_at_once(cx: Context, rows: &[Row], fates: &[Fate]) -> Option<Effect> {
     }
     let mut lots = SmallVec::<[(&Row, i64); 32]>::new();
     counting().filter(|row| row.kind.is_increase()).for_each(|row| lots.push((row, row.amount)));
+    if lots.iter().any(|it| is_kept_increase(cx, it.0)) {
+        return None;
+    }
     let decreases = || counting().filter(|row| row.kind == Kind::Decrease);
     let sees = |by: &Row, lot: &Row| cx.covers(by.binding, lot) && !is_later_part(lot, by);
     let mut take = 0i64;

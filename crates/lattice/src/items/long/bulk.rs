@@ -71,7 +71,7 @@ impl Update<'_, '_> {
 
     fn count_anew(&mut self, left: &[Standing]) {
         (self.tally.sets, self.tally.field_bytes, self.tally.put_count) = Default::default();
-        (self.tally.marks, self.tally.flow) = ([0; 3], None);
+        (self.tally.marks, self.tally.flow, self.tally.may_lapse_anew) = ([0; 3], None, true);
         let mut steps = Vec::with_capacity(left.len());
         for entry in left.iter().filter(|it| it.fate == Fate::Counts) {
             entry.mark.inspect(|it| self.tally.marks[*it as usize] += 1);

@@ -4,7 +4,7 @@
 //! Every copy of an add is a lot, so that it is found by its own dot. Each but the first is also a taker of as much, which
 //! sees just the copies. Together they give what one would.
 
-use std::iter::successors;
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
@@ -15,7 +15,7 @@ use super::tally::{Standing, Tally};
 use crate::items::MAX_BATCH;
 use crate::items::binding::Binding;
 use crate::items::count::{Context, Effect, Fate};
-use crate::items::flow::taking;
+use crate::items::flow::{past, taking};
 use crate::items::row::{Kind, Row};
 use crate::items::rule::Rule;
 use crate::items::tree::{Entry, Tree};
@@ -30,13 +30,13 @@ pub(super) type Touched = SmallVec<[Standing; 2]>;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Flow {
     network: Network,
-    /// Every copy of a standing set, by its amount.
+    /// Every copy of a standing set, by its level.
     sets: Tree<SetCopy>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct SetCopy {
-    amount: i64,
+    level: i64,
     key: Key,
     id: EditId,
 }
@@ -45,13 +45,25 @@ impl Entry for SetCopy {
     type Key = (i64, Key);
 
     fn key(&self) -> Self::Key {
-        (self.amount, self.key)
+        (self.level, self.key)
     }
 }
 
-/// Of the layer that the sets of this amount add. No row has a dot of its origin.
-fn layer(amount: i64) -> Key {
-    (Dot { origin: Origin::RETIRED, number: amount.unsigned_abs() }, 0)
+/// A set's *level* has its amount in so many bits, and its [round](past::round_of) above them.
+const AMOUNT_BITS: u32 = 32;
+
+fn level_of(round: u64, amount: i64) -> i64 {
+    (round << AMOUNT_BITS) as i64 | amount
+}
+
+/// The level of nothing in the same round.
+fn base_of(level: i64) -> i64 {
+    level >> AMOUNT_BITS << AMOUNT_BITS
+}
+
+/// Of the layer that the sets of this level add. No row has a dot of its origin.
+fn layer(level: i64) -> Key {
+    (Dot { origin: Origin::RETIRED, number: level.unsigned_abs() }, 0)
 }
 
 fn key_of(entry: &Standing) -> Key {
@@ -59,11 +71,13 @@ fn key_of(entry: &Standing) -> Key {
 }
 
 /// A network finds an edit's adds by its dots. That fails if a dot has rows of several edits, or an add that can be named
-/// has a part that no batch has. No node makes such rows, but they are not refused.
+/// has a part that no batch has. Nor has it a level for every set. No node makes such rows, but they are not refused.
 pub(super) fn is_odd(row: &Row, before: Option<&Row>) -> bool {
     let is_of_a_batch = |row: &Row| usize::from(row.part) < MAX_BATCH;
     let follows = |before: &Row| (before.id, before.batch) == (row.id, row.batch) && before.part < row.part;
+    let has_no_level = || row.amount >> AMOUNT_BITS != 0 || row.binding.order().past_round > u16::MAX.into();
     match is_of_a_batch(row) {
+        _ if row.kind == Kind::Set && has_no_level() => true,
         true if before.is_some_and(|it| it.dot == row.dot && !follows(it)) => true,
         true => row.id == EditId::SUM,
         false => row.kind == Kind::Add && row.amount > 0 && row.id != EditId::NONE,
@@ -73,11 +87,16 @@ pub(super) fn is_odd(row: &Row, before: Option<&Row>) -> bool {
 impl Tally {
     /// `touched` has the rows whose fates were set since the last call, if there was a flow.
     pub(super) fn follow_with_flow(&mut self, source: Source, mut touched: Touched) {
+        if std::mem::take(&mut self.may_lapse_anew) && self.has_carried {
+            self.find_lapsed(source);
+        }
         let known = self.flow.take().filter(|_| touched.len() <= self.standing.len());
-        let is_by_flow = self.rule() == Some(Rule::Flow);
-        let is_odd = self.has_odd_row || self.has_past_set && self.sets.len() > 1;
-        self.odd_effect = (is_by_flow && is_odd).then(|| self.flow_anew(source));
-        if !is_by_flow || is_odd {
+        let is_by_flow = self.rule() == Some(Rule::Flow) || !self.lapsed.is_empty();
+        self.odd_effect = (is_by_flow && self.has_odd_row).then(|| {
+            source.cx.work.add(self.standing.len() * ROW_COUNTED);
+            self.flow_anew(source)
+        });
+        if !is_by_flow || self.has_odd_row {
             return;
         }
         let mut flow = known.unwrap_or_else(|| {
@@ -88,17 +107,21 @@ impl Tally {
         // A taker that has seen less is served first, and then seldom has to make room.
         touched.sort_unstable_by_key(|it| (it.place, it.dot, it.part));
         touched.dedup_by_key(|it| key_of(it));
+        touched.retain(|it| !self.lapsed.contains(&key_of(it)));
         source.cx.work.add(touched.len() * ROW_COUNTED);
         let (mut changes, mut lowest, mut highest) = (Changes::default(), i64::MAX, 0);
         for entry in touched {
             match (entry.kind, self.standing.get(entry.key())) {
                 (Kind::Set, now) => {
-                    let (amount, key) = (entry.amount, key_of(&entry));
-                    let row = now.and_then(|it| source.row(it.dot, it.part));
-                    flow.sets.update((amount, key), |_| row.map(|row| SetCopy { amount, key, id: row.id }));
-                    flow.network.remove_lot(&mut changes, layer(amount));
+                    let Some(row) = source.row(entry.dot, entry.part) else { continue };
+                    let copies = self.rows_with(source, row.id).filter(|it| it.is_copy_of(&row));
+                    let level = level_of(past::round_of(copies.chain([row])), entry.amount);
+                    let key = key_of(&entry);
+                    flow.sets.update((level, key), |_| now.map(|_| SetCopy { level, key, id: row.id }));
+                    flow.network.remove_lot(&mut changes, layer(level));
                     // Whoever saw a set that has gone no longer sees the layers below it.
-                    (lowest, highest) = (lowest.min(now.map_or(0, |_| amount)), highest.max(amount));
+                    lowest = lowest.min(now.map_or(base_of(level), |_| level));
+                    highest = highest.max(level);
                 }
                 (Kind::Add | Kind::Decrease, None) => {
                     flow.network.remove_taker(&mut changes, key_of(&entry));
@@ -119,13 +142,29 @@ impl Tally {
         self.flow = Some(flow);
     }
 
-    fn flow_anew(&self, source: Source) -> Effect {
-        let (work, mut rows, mut fates) = (Work::default(), Vec::new(), Vec::new());
-        let source = Source { cx: Context { work: &work, ..source.cx }, ..source };
+    /// The flow is built anew if they change.
+    fn find_lapsed(&mut self, source: Source) {
+        source.cx.work.add(self.standing.len() * ROW_COUNTED);
+        let rows = self.standing_rows(source);
+        let lapsed = past::lapsed(source.cx, &rows).into_iter().map(|at| (rows[at].0.dot, rows[at].0.part));
+        let lapsed = BTreeSet::from_iter(lapsed);
+        if lapsed != self.lapsed {
+            (self.lapsed, self.flow) = (lapsed, None);
+        }
+    }
+
+    fn standing_rows<'a>(&self, source: Source<'a>) -> Vec<(Row<'a>, Fate)> {
+        let mut rows = Vec::new();
         self.standing.visit(&(..), |run| {
-            rows.extend(run.iter().filter_map(|it| source.row(it.dot, it.part)));
-            fates.extend(run.iter().map(|it| it.fate));
+            rows.extend(run.iter().filter_map(|it| Some((source.row(it.dot, it.part)?, it.fate))));
         });
+        rows
+    }
+
+    fn flow_anew(&self, source: Source) -> Effect {
+        let work = Work::default();
+        let source = Source { cx: Context { work: &work, ..source.cx }, ..source };
+        let (rows, fates): (Vec<_>, Vec<_>) = self.standing_rows(source).into_iter().unzip();
         taking::effect(source.cx, &rows, &fates)
     }
 
@@ -194,17 +233,18 @@ impl Flow {
         }
     }
 
-    /// Makes the layers anew that sets of these amounts have a say in.
-    fn layer_anew(&mut self, changes: &mut Changes, amounts: RangeInclusive<i64>, work: &Work) {
-        let mut below = self.sets.last_before((*amounts.start(), FIRST_KEY)).map_or(0, |it| it.amount);
-        while let Some(SetCopy { amount, .. }) = self.sets.first_from((below, LAST_KEY)) {
+    /// Makes the layers anew that sets of these levels have a say in.
+    fn layer_anew(&mut self, changes: &mut Changes, levels: RangeInclusive<i64>, work: &Work) {
+        let before = self.sets.last_before((*levels.start(), FIRST_KEY));
+        let mut below = before.map_or(0, |it| it.level);
+        while let Some(SetCopy { level, .. }) = self.sets.first_from((below, LAST_KEY)) {
             work.add(ROW_COUNTED);
-            self.network.remove_lot(changes, layer(amount));
-            self.network.add_lot(changes, (layer(amount), EditId::NONE), amount - below, 0);
-            if amount > *amounts.end() {
+            self.network.remove_lot(changes, layer(level));
+            self.network.add_lot(changes, (layer(level), EditId::NONE), level - below.max(base_of(level)), 0);
+            if level > *levels.end() {
                 break;
             }
-            below = amount;
+            below = level;
         }
         changes.widen_all();
     }
@@ -261,11 +301,13 @@ impl Rows<'_, '_> {
             sight.ranges.extend(self.tally.dots_of(id).map(|dot| ((dot, 0), (dot, MAX_BATCH as u8))));
             sight.unknown_ids.extend((sight.ranges.len() == known).then_some(id));
         }
-        let largest = self.sets.last_before((i64::MAX, LAST_KEY));
-        let mut sets =
-            successors(largest, |it| self.sets.last_before(it.key())).inspect(|_| cx.work.add(ROW_READ));
-        let top = sets.find(|it| cx.covers(binding, &Row { id: it.id, ..Row::new(it.key.0, Kind::Set, 0) }));
-        sight.ranges.extend(top.map(|it| (layer(0), (layer(it.amount).0, 1))));
+        let mut next = self.sets.last_before((i64::MAX, LAST_KEY));
+        while let Some(set) = next {
+            cx.work.add(ROW_READ);
+            let (base, is_seen) = (base_of(set.level), cx.covers_copy(binding, set.key.0, set.id));
+            sight.ranges.extend(is_seen.then(|| (layer(base), (layer(set.level).0, 1))));
+            next = self.sets.last_before(if is_seen { (base, FIRST_KEY) } else { set.key() });
+        }
     }
 
     /// Of its own batch a decrease has seen the earlier parts and never the later ones, whichever copies it covers.
