@@ -272,14 +272,19 @@ impl Router {
     }
 }
 
-#[tokio::test]
-async fn the_lists_of_a_failed_region_go_to_all_that_are_about_as_near_however_long_it_stays_down() {
+#[cfg(test)]
+mod tests {
     use trellis_api::{Member, Shard};
 
+    use super::*;
+
     const REGIONS: [&str; 5] = ["west", "central", "north", "south", "east"];
-    let shares = |millis: [u64; 5], route: Route, failed: usize| {
+    const SHARDS: usize = 1024;
+
+    /// For each shard, the region that a client with these round trips tries after the one that has failed.
+    fn stand_ins(millis: [u64; 5], route: &Route, failed: usize) -> Vec<usize> {
         let member = |name: &str| Member { name: name.into(), region: name.into(), ..Member::default() };
-        let shards = vec![Shard { replicas: (0..5).collect() }; 1024];
+        let shards = vec![Shard { replicas: (0..5).collect() }; SHARDS];
         let map = Map { members: REGIONS.map(member).into(), shards, ..Map::default() };
         let (mut router, now) =
             (Router::new(map, &Options::default(), mpsc::channel(1).0), std::time::Instant::now());
@@ -290,15 +295,45 @@ async fn the_lists_of_a_failed_region_go_to_all_that_are_about_as_near_however_l
         router.rank_regions();
         router.redial(failed);
         router.rank_regions();
-        let mut lists = [0; 5];
-        for list in 0..10_000 {
-            let links = router.candidates(&list.to_string(), &route);
+        let mut stand_ins = vec![usize::MAX; SHARDS];
+        for list in (0..20 * SHARDS).map(|number| number.to_string()) {
+            let links = router.candidates(&list, route);
             assert_eq!(links[0], failed);
-            lists[links[1]] += 1;
+            stand_ins[shard_of(&list, SHARDS as u32) as usize] = links[1];
         }
-        lists.map(|lists| (lists + 1250) / 2500 * 25)
-    };
-    assert_eq!(shares([1, 60, 80, 120, 150], Route::Nearest, 0), [0, 50, 50, 0, 0]);
-    assert_eq!(shares([120, 100, 90, 1, 75], Route::Nearest, 3), [25, 25, 25, 0, 25]);
-    assert_eq!(shares([1; 5], Route::Near("north".into()), 2), [25, 25, 0, 25, 25]);
+        assert!(!stand_ins.contains(&usize::MAX));
+        stand_ins
+    }
+
+    /// A fixed hash deals the shards out, so the shares are the same in every run.
+    #[tokio::test]
+    async fn the_lists_of_a_failed_region_go_to_all_that_are_about_as_near_however_long_it_stays_down() {
+        for (millis, route, failed, due) in [
+            ([1, 60, 80, 120, 150], Route::Nearest, 0, [0., 50., 50., 0., 0.]),
+            ([120, 100, 90, 1, 75], Route::Nearest, 3, [25., 25., 25., 0., 25.]),
+            ([1; 5], Route::Near("north".into()), 2, [25., 25., 0., 25., 25.]),
+        ] {
+            let stand_ins = stand_ins(millis, &route, failed);
+            // All shards, and then those of each of a node's four workers.
+            for (first, step, points) in [(0, 1, 4.), (0, 4, 7.5), (1, 4, 7.5), (2, 4, 7.5), (3, 4, 7.5)] {
+                for (region, due) in due.into_iter().enumerate() {
+                    let shards = stand_ins[first..].iter().step_by(step).filter(|it| **it == region).count();
+                    let share = 100. * (shards * step) as f64 / SHARDS as f64;
+                    assert!(
+                        (share - due).abs() <= f64::min(points, due),
+                        "{millis:?}: {region} has {share}%"
+                    );
+                }
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn clients_that_rank_the_sharing_regions_differently_choose_alike() {
+        let choices = |millis| stand_ins(millis, &Route::Nearest, 0);
+        assert_eq!(choices([1, 60, 80, 120, 150]), choices([1, 80, 60, 150, 120]));
+        for millis in [[1, 120, 105, 90, 75], [1, 90, 120, 75, 105], [1, 105, 75, 120, 90]] {
+            assert_eq!(choices(millis), choices([1, 75, 90, 105, 120]));
+        }
+    }
 }
