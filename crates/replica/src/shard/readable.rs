@@ -151,12 +151,18 @@ fn a_view_is_rendered_once_for_each_change_and_counts_as_cached_meanwhile() {
     let bare = rig.cx.cached_bytes;
     assert_eq!([read(&mut rig, "first"), read(&mut rig, "second")], ["before first"; 2]);
     let with_room = rig.cx.cached_bytes;
-    assert!(with_room >= bare + "first".len());
+    assert_eq!(with_room, bare + 64);
     change(&mut rig);
     assert_eq!([read(&mut rig, "3rd"), read(&mut rig, "fourth")], ["before 3rd"; 2]);
     assert_eq!(rig.cx.cached_bytes, with_room);
     (0..2).for_each(|_| change(&mut rig));
     assert_eq!((rig.cx.cached_bytes, read(&mut rig, "fifth")), (bare, "before fifth".into()));
+    // Its room grows in steps of 64 bytes, and is given back once it is over twice the view and a step.
+    for (length, room) in [(64, 64), (65, 128), (1000, 1024), (480, 1024), (479, 512), (1, 64)] {
+        change(&mut rig);
+        read(&mut rig, &"x".repeat(length));
+        assert_eq!(rig.cx.cached_bytes, bare + room, "{length}");
+    }
     rig.slot.count_as(&mut rig.cx, crate::ShardId(0), 0);
     assert_eq!(rig.cx.cached_bytes, 0);
 
