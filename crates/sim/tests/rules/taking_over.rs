@@ -84,6 +84,26 @@ fn a_claim_that_went_to_a_beaten_candidate_is_offered_to_the_winner_at_once() {
     cut_off_at(&[500, 520, 540, 560, 580], 640 + 150);
 }
 
+/// Both stand in one term, and central offers its claims to itself before north has won. No offer times out within the limit.
+#[test]
+fn an_offer_to_a_candidate_ends_when_another_wins_its_term() {
+    tell(
+        "
+        with 100 lists
+        claims 200 central
+        waits under 1000
+        hold Raft.RequestVote
+        campaign central
+        campaign north
+        claims 30 central
+        drop Raft.RequestVote from central
+        pass Raft.RequestVote from north
+        await north leads
+        waits under 400
+    ",
+    );
+}
+
 /// Replicas drop each other's appends until both know of the new incarnation.
 #[test]
 fn a_follower_that_restarts_costs_claims_about_one_round_trip() {
