@@ -396,16 +396,16 @@ fn a_link_never_counts_as_full_for_a_long_pause_even_if_the_peers_socket_overflo
 
 #[test]
 fn nodes_that_pause_still_yield_to_a_cap_and_use_the_link_again_once_it_lifts() {
-    assert_none(&wrong_under_a_cap(2.));
+    assert_none(&wrong_under_a_cap(3.));
 }
 
 #[test]
 fn known_issue_a_capped_link_queues_for_longer_than_its_nodes_pause() {
-    assert!(!wrong_under_a_cap(1.).is_empty());
+    assert!(!wrong_under_a_cap(0.).is_empty());
 }
 
-/// The mean queue may be as long as so many pauses.
-fn wrong_under_a_cap(pauses: f64) -> Vec<(Link, Seen)> {
+/// The mean queue may be as long as the pauses. On the one link of the known issue, it may be so many milliseconds longer.
+fn wrong_under_a_cap(known_excess: f64) -> Vec<(Link, Seen)> {
     let mut wrong = Vec::new();
     for round_trip in [60., 150.] {
         let calm = Link { demand: 0.16, round_trip, max_queue: 60_000., ..WIDE };
@@ -415,10 +415,11 @@ fn wrong_under_a_cap(pauses: f64) -> Vec<(Link, Seen)> {
             model.run(capped, 15);
             let seen = model.run(capped, 30);
             let paused = (wide.own_pauses.0 + wide.peers_pauses.0) as f64;
+            let is_known = matches!((wide.own_pauses, wide.peers_pauses), (Rhythm(0, _), Rhythm(200, _)))
+                && round_trip == 150.;
             // The least window makes a queue of 90 ms.
-            wrong.extend(
-                (seen.mean_queue > pauses * paused + 100. || !seen.was_full).then_some((capped, seen)),
-            );
+            let limit = paused + 100. + if is_known { known_excess } else { 0. };
+            wrong.extend((seen.mean_queue > limit || !seen.was_full).then_some((capped, seen)));
             model.run(wide, 30);
             let seen = model.run(wide, 10);
             wrong.extend((seen.max_wait > 2. * (paused + round_trip)).then_some((wide, seen)));
