@@ -69,6 +69,8 @@ pub struct Ledger {
     /// By serial number. An item that is gone stays only while it is claimed.
     items: Vec<Item>,
     next_serial: u32,
+    /// No checkout has bought any of the items from this number on.
+    unbought_from: u32,
     /// Rises with every call and every answer.
     clock: u32,
     /// When an item was last dropped from `items`.
@@ -126,6 +128,8 @@ pub struct Item {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Certainty {
     Known,
+    /// Its last decrease, of this much, may have died with a checkout, in whole or in part.
+    MayBeHigherBy(u8),
     ToRelearn,
     Unknowable,
 }
@@ -258,6 +262,7 @@ impl Ledger {
             round: 0,
             items: if fresh { loaded.collect() } else { Vec::new() },
             next_serial: first_serial,
+            unbought_from: 0,
             clock: 0,
             dropped: 0,
             strayed: false,
@@ -384,12 +389,16 @@ impl Ledger {
         let may_be_overdrawn = item.was_relearnt || item.has_leftovers;
         let needs_past = takes_away || may_be_overdrawn && self.decreases == Decreases::MayTakeUnseen;
         let may_die = takes_away && !replaces && item.may_miss_checkout && !token_saw_all;
-        let may_lack_past = needs_past && !replica_saw_all && !session_saw_all || may_die;
-        if replaces && may_lack_past {
-            item.certainty = Certainty::Unknowable;
-        } else if may_lack_past && item.certainty == Certainty::Known {
-            item.certainty = Certainty::ToRelearn;
-        }
+        let may_lack_past = needs_past && !replica_saw_all && !session_saw_all;
+        item.certainty = match item.certainty {
+            _ if replaces && may_lack_past => Certainty::Unknowable,
+            Certainty::Known if may_lack_past => Certainty::ToRelearn,
+            Certainty::Known if may_die => {
+                u8::try_from(item.quantity - quantity).map_or(Certainty::ToRelearn, Certainty::MayBeHigherBy)
+            }
+            Certainty::MayBeHigherBy(_) => Certainty::ToRelearn,
+            certainty => certainty,
+        };
         if replaces {
             item.has_leftovers = item.can_hide_edits && !token_saw_all;
         }

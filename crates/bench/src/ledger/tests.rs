@@ -274,7 +274,7 @@ fn a_decrease_may_die_with_a_checkout_until_its_replica_has_shown_that() {
         story.ledger.order.lose_count();
         story.accepts(|ledger, checks| ledger.finally(&list, checks))
     };
-    assert!(may_end_as(false, None, 4) && may_end_as(false, None, 5));
+    assert_eq!(Vec::from_iter((1..9).filter(|it| may_end_as(false, None, *it))), [4, 5]);
     assert!(may_end_as(true, None, 4) && !may_end_as(true, None, 5));
     assert!(may_end_as(false, Some(HERE), 4) && !may_end_as(false, Some(HERE), 5));
 }
@@ -292,6 +292,26 @@ fn a_rescue_brings_along_the_sessions_own_edits_and_not_those_of_a_fresh_token()
         story.ledger.resends_edits_of(BOB);
         assert_eq!(story.reads(BOB, THERE, &[], 0), may_miss);
     }
+}
+
+#[test]
+fn no_decrease_dies_with_a_checkout_from_before_its_item() {
+    let may_end_as = |quantity| {
+        let mut story = Story::new(0);
+        assert!(story.reads(CAT, THERE, &[], 1));
+        let milk = story.add(7);
+        // A repeat may have missed the add, so the item is learnt again from the claim's answer.
+        let repeat =
+            story.ledger.send(Intent::Edit { serial: milk, quantity: 5, replaces: false }, BOB, Past::NONE);
+        story.ledger.edited(&repeat, HERE, Manner { repeated: true, refreshed_by: None });
+        let claim = story.ledger.send(Intent::RaceClaim, CAT, Past::NONE);
+        assert!(story.decides(claim, api::Outcome::default(), story.list(&[(milk, 5)], &[], 1, 2)));
+        story.edit(ANN, milk, 4, HERE);
+        let list = story.list(&[(milk, quantity)], &[], 1, 2);
+        story.ledger.order.lose_count();
+        story.accepts(|ledger, checks| ledger.finally(&list, checks))
+    };
+    assert!(may_end_as(4) && !may_end_as(5));
 }
 
 #[test]

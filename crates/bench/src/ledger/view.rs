@@ -70,9 +70,9 @@ impl Ledger {
 
     /// Checkouts have taken some of the items, and we do not know which.
     pub(super) fn turn_round(&mut self, round: u64) {
-        (self.round, self.dropped) = (round, self.tick());
+        (self.round, self.dropped, self.unbought_from) = (round, self.tick(), self.next_serial);
         self.items.retain(|item| !item.is_spent(round));
-        for item in self.items.iter_mut().filter(|item| item.certainty == Certainty::Known) {
+        for item in self.items.iter_mut().filter(|item| item.certainty != Certainty::Unknowable) {
             item.certainty = Certainty::ToRelearn;
         }
     }
@@ -113,10 +113,17 @@ impl Ledger {
             let is_firm = is_agreed || self.is_firm(heard) || item.is_written_by(ticket);
             let is_at_its_replica = matches!(heard, Heard::Replica(_)) && item.source.is_heard(heard);
             self.items[at].may_miss_checkout &= !is_at_its_replica;
-            if item.certainty == Certainty::ToRelearn {
+            if let Certainty::MayBeHigherBy(more) = item.certainty
+                && let due = (i64::from(item.quantity)..=i64::from(item.quantity) + i64::from(more))
+                && !due.contains(&quantity)
+            {
+                let what = format_args!("shows as {quantity}, not in {due:?}, at position {position}");
+                self.object(dispute(is_firm), checks, what);
+            }
+            if item.certainty != Certainty::Known {
                 if is_firm {
                     self.relearn(at, quantity as i32);
-                    self.items[at].may_miss_checkout = !is_at_its_replica && self.round > 0;
+                    self.items[at].may_miss_checkout = !is_at_its_replica && item.serial < self.unbought_from;
                     relearnt = true;
                 }
                 continue;
