@@ -141,22 +141,41 @@ In format 6 they took place on day 1000, and 32 days apart (`crates/lattice/test
 
 ## A second reading, at cd274324
 
-By a reader who wrote none of these, and ran nothing. **The looser ones are still in place.**
+By a reader who wrote none of these, and ran nothing. Another then [took back what could be](#what-was-taken-back), and the verdicts say what stands.
 
 | Check | Verdict |
 |---|---|
 | The oracle for a void `remove`; the audit on `copies` | Stricter |
 | The checker on `expect` and `exact`; the full disk; the resent mark; the store's pace on its promised half | As strict. A shard's leeway in the last has doubled |
 | Both oracles for kept sets (3bb4032d) | As strict, against a **weaker promise**: concurrent sets are exempt from "receipts and list add up". Both share `past_sets`, which mirrors the fix |
-| The audit's leases | **Looser** than P92 and P121. `may_have_been_kept` also skips what came before the doubtful `keep` was sent, and `check_leases` takes `kept` however late |
-| `losses.rs` | A little **looser**: a doubtful `keep` excuses an unknown holder |
-| The beaten candidate's story | The same limit, but it no longer shows its first fix alone |
-| The client's `fallback.rs` | **Looser.** No test shows that clients with different rankings choose alike, and exact halves became 12.5 points either way |
-| The rendered view's bytes | A little **looser**: a floor with no ceiling |
-| The lattice's `imports.rs` | **Weaker.** A sum over parts that exist now demands a doubt, and not an import |
-| The ledger's `view.rs` | Stricter on names and fields, and **looser** through `may_miss_checkout` (76db7ccc) |
+| The audit's leases | It skipped every claim with a doubtful `keep`, and took `kept` however late. **Taken back:** such a keep excuses only an end that it can have set, at a position that no outcome has. A late `kept` fails, and so does an early `not_held` |
+| `losses.rs` | A doubtful `keep` excuses an unknown holder. **It stands, and is justified:** the lost turn may be the claim that was kept, so the store must block the item, as for a doubtful claim. `docs/faults.md` named only claims, and now names both |
+| The beaten candidate's story | It no longer showed its first fix alone. **Taken back:** `an_offer_to_a_candidate_ends_when_another_wins_its_term` does |
+| The client's `fallback.rs` | **Taken back in part.** Clients with different rankings must choose alike again. Exact halves are gone from the client itself, which now deals by a hash: shares are up to 3.5 points off, and 7.0 for one worker. The test allows 4 and 7.5, where it allowed 12.5 |
+| The rendered view's bytes | They had a floor and no ceiling. **Taken back:** the room is held to the byte, as it grows and shrinks |
+| The lattice's `imports.rs` | **Still weaker** for a sum over parts that stand, since [that import could undo a removal](imports-refuse.md). Twelve histories in which no part stands now demand the import, and its exact quantity. A restored cluster that has removed the item is in doubt too, by a rule that 3192f28e had |
+| The ledger's `view.rs` | Stricter on names and fields. `may_miss_checkout` (76db7ccc) took any quantity after a decrease. **Narrowed:** at most that decrease may be missing, if it is under 256, and only for an item that is older than the checkout. 3192f28e's exact demand refused a right answer |
+| The queue on a capped link whose nodes pause | The test is new, and its bound went from one pause to two when it failed. **Taken back** for 23 links of 24. The last misses by 1.8 ms, is allowed 3, and stays a known issue |
 | `costs`, `expected-failures`, `carried.rs`, `limits.rs`, `work.rs`, `displaced.rs` | As strict, on a skim. `tests/cases/run` judges as before, with twice the calm jobs |
 
 Another reader compared the promises with those of 3192f28e. Several of that commit's known bugs now stand as limits in `docs/faults.md`, though they were not fixed:
 a very busy list, a list that reads as empty, erased names that stay, counters that count a second time, misses of `sync: all`, stamps that stay ahead, and false reports of a loss.
 After an accepted loss, correctly dated ids are now refused for up to a minute.
+
+### What was taken back
+
+Each check was shown a wrong answer that was planted for it.
+
+| Planted | Result |
+|---|---|
+| In a real record of the audit, beside a keep in doubt: an early end in 12 lists, and a moved end in 19. A late `kept` in 10 | The old rules caught none, and the new ones all. The three lies are now in the self-test |
+| An offer that outlives its candidate | Claims wait 969 ms and more in the new story, against 269 and a limit of 400 |
+| A client that deals shards by rank, and one that gives a region 59.6% for 50 | Each fails one of the two tests. The old bound allowed 62.5% |
+| A view's room that is a byte larger, or never shrinks | Both fail |
+| An import that doubts a sum beside any amount | Of the 20 tests in `imports.rs`, only the new one fails |
+| The ledger as it was | It fails both of its new demands |
+| A window that overlooks 100 ms of queue | Two links fail with mean queues of 163 and 194 ms. Their old bound was 200 |
+
+For false alarms, each of that record's 64 keeps was put in doubt in turn, and no rule fired.
+`last_copy`, `wiped`, `disks` and `mixed` then ran once on 20a18e74 with `--seed 128182 --seconds 45`, and were clean: 337,091 requests and 40 faults.
+The audit's own mistakes in the last three [had been mended](audits.md#what-changed-in-the-audit-before-the-run), and `last_copy` needs no allowance, since [its limit is gone](bugs/old-disk-counted-as-heard.md).

@@ -10,6 +10,6 @@ Found by a story, while [hot lists](../hot-list.md) were measured. When a busy l
 
 **The split vote.** At one moment claims still waited 1.5 s. The first candidate nominated one follower, and 15 ms later another with a longer log. They got two votes each, and the next term began 0.9 s later.
 Forgetting the grants at a nomination did not cure that, since one of them comes again. So a candidate now nominates once in each step: the first nominee has the longest log of a majority, and can win.
-The test now has that moment too. Two candidates have become rare in it, so it no longer shows the first fix by itself.
+The test now has that moment too. Two candidates have become rare in it, so it no longer shows the first fix by itself. `an_offer_to_a_candidate_ends_when_another_wins_its_term` does.
 
 **What is left.** `known_issue_a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off` still fails: a nomination costs a round trip, and claims then wait up to 0.67 s, against a limit of 0.64.

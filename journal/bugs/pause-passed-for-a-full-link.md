@@ -48,6 +48,6 @@ At scale 0.005 the least window carries nearly all the traffic, and the first fi
 
 ## What is left
 
-On a capped link whose ends pause, a queue as long as two pauses can pass for them. The model's mean queue there is up to 302 ms with pauses of 200. The first bound that we wrote for that test, one pause and 100 ms, was missed by 2 ms, and the test has the design's bound instead.
+On a capped link whose ends pause, a queue as long as two pauses can pass for them. The model's mean queue there is up to 302 ms with pauses of 200. The first bound that we wrote for that test, one pause and 100 ms, is missed by 2 ms on that link. The test had two pauses for a while, and now has the first bound again, with 3 ms more for that link alone.
 
 A pause of over five seconds still ends the connection.
