@@ -156,6 +156,27 @@ fn known_issue_a_leader_whose_lanes_are_nearly_blocked_is_replaced() {
     }
 }
 
+/// East's link to the leader is sound again, but still marked. Its only relay flaps.
+#[test]
+#[should_panic(expected = "but it was: unknown")]
+fn known_issue_a_flapping_relay_yields_to_a_link_that_has_recovered() {
+    tell_times(
+        "
+        drop order east
+        ann@east claim tea session brief
+        wait 3000
+        reconnect
+        cut east from north south
+        flap 150 central
+        wait 10000
+        bob@east claim caviar session brief  -> absent, without the list
+        cat@east claim caviar session brief  -> absent, without the list
+        dan@east claim caviar session brief  -> absent, without the list
+    ",
+        32,
+    );
+}
+
 #[test]
 fn a_fetch_does_not_carry_an_asker_past_its_own_step() {
     tell(
