@@ -62,3 +62,18 @@ The scenarios' bounds have room: `rescued_calls` was 39 to 47 against a bound of
 **A failure now says more.** The last one had been printed as one JSON string, nearly all tokens, and its history was deleted.
 The checker now calls long tokens `T1`, `T2` and so on, and spells them out after the proof. `scripts/test` repeats the proof in its summary.
 A scenario that breaks a promise keeps its history and logs.
+
+## What may still fail by chance
+
+2027-01-10. Each open bug was held against the tests that CI runs on real processes, mostly by reading. [One that `hot-list` could meet](bugs/blurred-token-at-a-lagging-replica.md) is fixed.
+These remain, the likeliest first. The order is a judgement, since none of them failed here.
+
+| Test | How it could fail | Evidence |
+|---|---|---|
+| `stress-05` | A stall of the machine starts [elections over full links](bugs/full-links-left-claims-in-doubt.md#what-is-left), and over 20 calls end in doubt | 2 of 24 earlier runs on shared cores. Three more runs had no call in doubt |
+| The property tests, in 24 files | They draw new cases in every run, so any run may find a rare bug | Those of `node` passed 30 more runs, of `check` 40, and of `lattice` 16. Those of `storage`, `transport` and `map` were not repeated |
+| The scenarios with random faults | The checker meets a history that nobody has seen | None failed in [the search above](#a-search-that-found-nothing). `hot-list` passed six more runs, three of them with four cuts of the leader |
+| `a_backlog_is_merged_whole` | It allows no failed edit behind the cut. A stall can leave [a session's first `remove` in doubt](spreading-load.md#what-failed-and-who-waited), and that ends as `unknown` | Never seen. No node dies in it |
+| `operators-28`, `guards-07` | They are expected to fail, and might pass or miss their set-up | The first failed as expected in four more runs. The second was not repeated |
+
+`stress-05:NARROWER=1` has hundreds of calls in doubt where one is enough, and `shoppers-07` depends on sizes and not on time. So neither should pass by chance.
