@@ -24,4 +24,17 @@ The libraries take `copies` for a session, and add it as they send. It is in no 
 ## Tests
 
 A test on real processes cuts a region of two nodes off, and demands `copies: 1` from both. After the heal it cuts and kills that region right after an answer with 2, and reads the edit elsewhere.
-The audit sends one edit in ten with `copies: 2`, and no longer excuses its loss if only one region was harmed. The simulator and `trellis check` know nothing of it.
+The audit sends one edit in ten with `copies: 2`, and no longer excuses its loss if only one region was harmed.
+
+`trellis check` goes by the answer. It excuses the loss of an edit with `copies: 2` only if its own disk and another node's were harmed. An answer does not name the second node, so any other will do.
+
+The simulator runs no worker, so `clients/copies.rs` restates the read back. What it tests is the premise: that a replica's answer to a read proves a copy on disk, with all that the edit depends on.
+The feature `copies` holds answers back, so no seed draws it by itself, and CI forces it on 240. Twelve ordinary seeds had the same traces before and after.
+
+| Seeds with `--with copies` | Answers with 2, and with 1 | Failed |
+|---|---|---|
+| 240, from 3000 | 11,601 and 4,153 | none |
+| 700, from 0 | 31,691 and 12,204 | none |
+| 120, from 3000, with a planted mistake: it answers 2 without asking | | 4: three by `edits_survive`, one by `removals_hold` |
+
+It draws no copies for counters, whose losses a separate tally judges. The benchmark's sessions ask for none.

@@ -192,7 +192,16 @@ impl Circumstances {
             }
             custody.lost_for_good |= is_recent && disk.kind != Harm::Away;
         }
+        custody.lost_for_good &= acknowledged.copies < 2 || self.may_have_harmed_two_disks(acknowledged);
         custody
+    }
+
+    /// An answer does not say where its second copy is, so any two nodes may be the ones.
+    fn may_have_harmed_two_disks(&self, acknowledged: &Attempt) -> bool {
+        let mut harmed = self.disks.iter().filter(|disk| {
+            !self.precedes(disk.at_us, acknowledged.sent_us) && !self.is_older_than(acknowledged, disk)
+        });
+        harmed.next().is_some_and(|first| harmed.any(|disk| disk.node != first.node))
     }
 
     /// Whether all that the attempt may have written, however late, stayed where it was written.

@@ -62,6 +62,8 @@ pub enum Feature {
     UpgradeFrom5,
     /// Sessions keep claims, check out only what they expect, and take exact amounts, unless the cluster begins in an old format.
     Sales,
+    /// Half the edits of lists ask for two copies, and the disk of one copy may be emptied as an answer leaves.
+    Copies,
 }
 
 impl Feature {
@@ -102,6 +104,9 @@ impl Feature {
             Self::OddRequests => 0.1,
             Self::UpgradeFrom5 => 0.1,
             Self::Sales => 0.1,
+            // It holds answers back, which would give the seeds that once found a bug another run. CI has a sweep with
+            // `--with copies`. Use that after a change to when a replica shows an edit. See journal/two-copies.md.
+            Self::Copies => 0.0,
         }
     }
 
@@ -116,7 +121,8 @@ impl Feature {
                 | Self::Upgrade
                 | Self::OddRequests
                 | Self::UpgradeFrom5
-                | Self::Sales => &mut aside,
+                | Self::Sales
+                | Self::Copies => &mut aside,
                 _ => &mut *dice,
             };
             (dice.fraction() < feature.share()) | forced.contains(feature)

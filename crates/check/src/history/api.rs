@@ -90,6 +90,9 @@ impl Attempt {
     pub fn answered(mut self, answered_us: u64, answer: &ApiAnswer) -> Self {
         self.answered_us = answered_us;
         self.answer = convert(answer).unwrap_or_else(|flaw| Answer::Malformed(format!("{flaw}: {answer:?}")));
+        if let ApiAnswer::Edited(api::Edited { copies: Some(copies), .. }) = answer {
+            self.copies = *copies;
+        }
         let id = match answer {
             ApiAnswer::Edited(api::Edited { id, .. }) | ApiAnswer::Decided(api::Decided { id, .. }) => id,
             ApiAnswer::Error(error) if error.code() == api::ErrorCode::Unknown && !error.id.is_empty() => {

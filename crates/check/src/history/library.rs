@@ -150,6 +150,10 @@ impl LibraryCall {
         if asked.as_ref().zip(told.as_ref()).is_some_and(|(asked, told)| !asked.eq_ignore_ascii_case(told)) {
             answer = Answer::Malformed(format!("another id than the one given: {:?}", self.result));
         }
+        let copies = match &self.result {
+            Ending::Answer(value) => Deserialize::deserialize(&value["copies"]).unwrap_or_default(),
+            _ => 0,
+        };
         let is_read = matches!(call, Call::Read | Call::OrderedRead);
         let (session, node) = (self.session, "a library".into());
         let route = Route { session, node, passed_on: true, through_library: true, ..Route::default() };
@@ -158,6 +162,7 @@ impl LibraryCall {
             id_was_made: asked.is_none(),
             id: asked.or(told).filter(|_| !is_read).unwrap_or_default(),
             answer,
+            copies,
             is_final: self.is_final,
             ..Attempt::new(route, self.sent_us, self.list.clone(), call)
         })

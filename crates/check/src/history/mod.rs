@@ -205,6 +205,9 @@ pub struct Attempt {
     #[serde(default, skip_serializing_if = "is_default")]
     pub answered_token: Text,
     pub answer: Answer,
+    /// Of an edit: in how many regions its answer said that it was on disk, or 0 if it did not say.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub copies: u32,
     /// The token that came with `stale_token`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub fresh_token: Text,
@@ -232,6 +235,7 @@ impl Attempt {
             after: Vec::new(),
             answered_token: Text::default(),
             answer: Answer::None,
+            copies: 0,
             fresh_token: Text::default(),
             is_final: false,
         }

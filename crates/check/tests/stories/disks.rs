@@ -118,3 +118,22 @@ fn a_region_that_has_lost_an_edit_is_named_beside_the_one_that_has_its_last_copy
         ],
     );
 }
+
+#[test]
+fn an_answer_with_two_copies_is_excused_only_by_two_disks() {
+    judge(
+        "ann west add milk 5 copies=2 -> ok",
+        &[
+            ("wipe west; final -> milk=5", None),
+            ("wipe west; final ->", Some(EditsSurvive)),
+            ("damage west; final ->", Some(EditsSurvive)),
+            ("wipe west; wipe west; final ->", Some(EditsSurvive)),
+            ("wipe north; wipe east; final ->", Some(EditsSurvive)),
+            ("wipe west; damage east; final ->", None),
+        ],
+    );
+    judge(
+        "wipe east\nann west add milk 5 copies=2 -> ok\nann west add eggs 1 copies=1 -> ok\nwipe west",
+        &[("final -> milk=5", None), ("final ->", Some(EditsSurvive))],
+    );
+}

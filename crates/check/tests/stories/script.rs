@@ -1,6 +1,6 @@
 //! Histories written as scripts, one attempt to a line, each sent after the one before was answered:
 //!
-//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [brief] [after=ID] [answered[=first]] [token=shown|none|repeat] [sync=LEVEL] -> ANSWER… [@POSITION]
+//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [brief] [after=ID] [answered[=first]] [token=shown|none|repeat] [sync=LEVEL] [copies=N] -> ANSWER… [@POSITION]
 //!
 //! A session sends its latest token, or that of its last read, or none. `repeat` sends its latest, and that again behind `shown.`.
 //! An edit has no id unless one is given. With a
@@ -50,6 +50,7 @@ impl Script {
         let given_id = option(&mut words, "#");
         let id: Text = given_id.map_or(made_id, String::from).into();
         let (after, answered) = (option(&mut words, "after="), option(&mut words, "answered"));
+        let copies = option(&mut words, "copies=").map_or(0, |copies| copies.parse().unwrap());
         let brief = option(&mut words, "brief").is_some();
         let (only_seen, which_token) =
             (option(&mut words, "only_seen").is_some(), option(&mut words, "token="));
@@ -132,6 +133,7 @@ impl Script {
             answered_token,
             fresh_token: fresh_token.unwrap_or_default(),
             answer,
+            copies,
             is_final,
         });
     }

@@ -284,7 +284,7 @@ impl World {
                 self.review_folders()?;
                 self.agenda.after(REVIEW_EVERY, Event::Review);
             }
-            Event::Client(event) => self.handle_client(event),
+            Event::Client(event) => self.handle_client(event)?,
             Event::Storm(event) => self.handle_storm(event)?,
         }
         Ok(())

@@ -230,7 +230,7 @@ impl World {
         }
     }
 
-    pub(super) fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
         self.machine(from).twin_of.or(self.machine(to).twin_of).is_some()
             || self.troubles.hazards(from, to).any(|hazard| match hazard {
                 Hazard::Cut => true,
