@@ -34,6 +34,7 @@ Steps behind a lost turn are taken again, and their outcomes may be lost too (`l
 - A keep without an outcome may have extended a claim that was lost. So it reserves its items as a claim in doubt does.
   It may also have shortened one, so its items no longer prove that a later claim must have lost.
 - A checkout with `expect` and no outcome may have been `changed`. Its round is not used again, but it ends no claim and takes no item. If it had won, its items show once more.
+  No promise forbids that: a checkout whose entry is lost too leaves the same. The other guess would drop acknowledged adds that nobody bought, so this one stays, and `docs/faults.md` lists it.
 - An exact take is not judged again by a value that lacks a step. It takes what its outcome says, or without one what it can.
 
 ## Tests
