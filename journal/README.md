@@ -103,6 +103,7 @@ These twelve, in this order, explain most of the design.
 | [trying-every-way](trying-every-way.md) | Finding a route when heartbeats mislead, or when no neighbour has one |
 | [cluster-identity](cluster-identity.md) | An id for each history, who may draw it, and how nodes find each other when addresses mean nothing |
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
+| [renaming-a-region](renaming-a-region.md) | A name as a label over a seat, with the old names kept for configs |
 | [thousand-nodes](thousand-nodes.md) | What a thousand nodes cost, and two ways of making them cheaper that were not kept |
 | [thousand-nodes-results](thousand-nodes-results.md) | The first design's figures on a thousand nodes, and from 5 to 50 machines |
 | [hundreds-of-nodes](hundreds-of-nodes.md) | Why 300 nodes stormed their proxy with dials, and how those are paced |

@@ -15,6 +15,7 @@ mod load;
 mod loss;
 mod members;
 mod receipts;
+mod rename_region;
 mod security;
 mod status;
 mod target;
@@ -64,6 +65,8 @@ enum Command {
     /// End an upgrade, once every node runs the new build: the cluster takes its format, and there is no way back
     #[command(alias = "finalize")]
     Finalise(target::Target),
+    /// Give a region another name, as after it has moved
+    RenameRegion(rename_region::RenameRegionArgs),
     /// Copy a running cluster into a folder
     Backup(backup::BackupArgs),
     /// Give your word for the disks of restarted nodes that cannot hear from enough regions
@@ -98,6 +101,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Receipts(args) => receipts::run(&args)?,
         Command::Status(args) => return status::run(args),
         Command::Node(command) => return members::run(command),
+        Command::RenameRegion(args) => rename_region::run(args)?,
         Command::Finalise(target) => finalise::run(&target)?,
         Command::Vouch(args) => return vouch::run(args),
         Command::AcceptLoss(args) => return loss::run(args).map(|()| ExitCode::SUCCESS),

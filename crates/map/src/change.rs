@@ -46,6 +46,8 @@ pub enum Change {
     RequireFormat(Format),
     /// The second, once every member has saved the first.
     WriteFormat(Format),
+    /// From format 6 on.
+    RenameRegion { from: String, to: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,6 +56,14 @@ pub enum Refusal {
     BadName(#[from] BadName),
     #[error("the cluster has no region {region}, and cannot gain one; choose one of {known}")]
     NoSuchRegion { region: String, known: String },
+    #[error("renaming a region needs format 6; finish the upgrade with `trellis finalise` first")]
+    RenameNeedsFormat6,
+    #[error("{from} has since been renamed to {to}; use that name")]
+    Renamed { from: String, to: String },
+    #[error(
+        "the region {region} has the name {name}, or has had it, and configs may still say so; choose another"
+    )]
+    RegionNameTaken { name: String, region: String },
     #[error(
         "a cluster of one region is for development, and cannot grow; found one with three or five regions"
     )]
@@ -105,6 +115,7 @@ impl ClusterMap {
             Change::NoteLoss(ref loss) => return Ok(self.note_loss(loss)),
             Change::RequireFormat(format) => return Ok(self.require_format(format)),
             Change::WriteFormat(format) => return Ok(self.write_format(format)),
+            Change::RenameRegion { ref from, ref to } => return self.rename_region(from, to),
             Change::Readmit(node) | Change::Leave(node) | Change::Lose(node) | Change::Return(node) => node,
             Change::Dismiss { node, .. } => node,
         };
@@ -163,7 +174,8 @@ impl ClusterMap {
     }
 
     fn join(&mut self, member: &Member) -> Result<bool, Refusal> {
-        let seat = self.seat_for(member)?;
+        let (seat, member) = self.as_listed(member)?;
+        let member = &member;
         if self.number_at_address(member).is_some_and(|node| self.seat_of(node) == Some(seat)) {
             return Ok(false);
         }
@@ -180,7 +192,8 @@ impl ClusterMap {
     }
 
     fn replace(&mut self, old: NodeId, member: &Member) -> Result<bool, Refusal> {
-        let seat = self.seat_for(member)?;
+        let (seat, member) = self.as_listed(member)?;
+        let member = &member;
         if self.node_named(&member.name) != Some(old) {
             return Ok(false);
         }
@@ -250,22 +263,25 @@ impl ClusterMap {
     }
 
     fn retire(&mut self, member: &Member) -> Result<bool, Refusal> {
-        self.seat_for(member)?;
+        let (_, member) = self.as_listed(member)?;
         if self.node_once_named(&member.name).is_some() {
             return Ok(false);
         }
         let node = self.new_number()?;
-        self.former.push((node, member.clone()));
+        self.former.push((node, member));
         self.superseded.push(node);
         Ok(true)
     }
 
-    fn seat_for(&self, member: &Member) -> Result<Seat, Refusal> {
+    /// The seat for a member that a config describes, and that member under its region's present name.
+    fn as_listed(&self, member: &Member) -> Result<(Seat, Member), Refusal> {
         member.validate()?;
-        self.seat_named(&member.region).ok_or_else(|| Refusal::NoSuchRegion {
-            region: member.region.clone(),
-            known: self.regions.join(", "),
-        })
+        let seat = self.seat_named(&member.region).ok_or_else(|| self.no_such_region(&member.region))?;
+        Ok((seat, Member { region: self.regions[seat.index()].clone(), ..member.clone() }))
+    }
+
+    pub(crate) fn no_such_region(&self, region: &str) -> Refusal {
+        Refusal::NoSuchRegion { region: region.into(), known: self.regions.join(", ") }
     }
 
     fn new_number(&mut self) -> Result<NodeId, Refusal> {

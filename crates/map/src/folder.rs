@@ -82,7 +82,7 @@ pub enum Unfit {
     #[error("is of a cluster with {found} shards, not {wanted}; set `shards` to {found}")]
     OtherShards { found: u32, wanted: u32 },
     #[error(
-        "is of a cluster in {found}, not {wanted}, and regions never change; put `members` back as it was, \
+        "is of a cluster in {found}, not {wanted}, and a config cannot change regions; put `members` back as it was, \
          or give this node an empty folder"
     )]
     OtherRegions { found: String, wanted: String },
@@ -247,7 +247,8 @@ fn store(disk: DiskId, stored: &Stored) -> Vec<u8> {
 /// Once there is a cluster, `members` only says where to look for it, so names and addresses in it may change.
 fn check_cluster(map: &ClusterMap, intent: &Intent) -> Result<(), Unfit> {
     let found: BTreeSet<&str> = map.regions.iter().map(String::as_str).collect();
-    let wanted: BTreeSet<&str> = intent.members.iter().map(|member| &*member.region).collect();
+    let wanted: BTreeSet<&str> =
+        intent.members.iter().map(|member| map.present_name(&member.region)).collect();
     let list = |regions: BTreeSet<&str>| Vec::from_iter(regions).join(", ");
     let shards = map.shards.len() as u32;
     match intent.way {
@@ -264,7 +265,7 @@ fn check_cluster(map: &ClusterMap, intent: &Intent) -> Result<(), Unfit> {
 
 fn check_region(map: &ClusterMap, node: NodeId, intent: &Intent) -> Result<(), Unfit> {
     match map.member(node) {
-        Some(member) if member.region != intent.me.region => {
+        Some(member) if member.region != map.present_name(&intent.me.region) => {
             Err(Unfit::OtherRegion { found: member.region.clone(), wanted: intent.me.region.clone() })
         }
         _ => Ok(()),

@@ -28,6 +28,7 @@ mod map;
 mod member;
 mod moves;
 mod plan;
+mod renaming;
 mod routes;
 mod silence;
 mod upgrade;

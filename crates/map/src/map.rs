@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trellis_format::{ClusterFormat, Formats};
+use trellis_format::{ClusterFormat, FORMAT_6, Formats};
 use trellis_mesh::NodeId;
 use trellis_replica::{Seat, Seats, ShardId, Tenant};
 
@@ -46,6 +46,10 @@ pub struct ClusterMap {
     pub(crate) wanted: Vec<Vec<NodeId>>,
     /// For each shard, the last loss that gave it up. While this is empty, `last_loss` stands for every shard.
     pub(crate) given_up: Vec<u64>,
+    /// Names that regions have had. They follow the other fields from format 6 on, but only if there are any.
+    /// So a later format must write even an empty table before a field of its own.
+    #[serde(skip)]
+    pub(crate) old_region_names: BTreeMap<String, Seat>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,6 +90,7 @@ impl ClusterMap {
             superseded: Vec::new(),
             wanted,
             given_up: Vec::new(),
+            old_region_names: BTreeMap::new(),
         }
     }
 
@@ -95,7 +100,11 @@ impl ClusterMap {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let plain = postcard::to_stdvec(self).expect("a map can be written to memory");
+        let plain = match self.old_region_names.is_empty() {
+            true => postcard::to_stdvec(self),
+            false => postcard::to_stdvec(&(self, &self.old_region_names)),
+        };
+        let plain = plain.expect("a map can be written to memory");
         zstd::encode_all(&*plain, COMPRESSION_LEVEL).expect("so can it be compressed")
     }
 
@@ -104,7 +113,11 @@ impl ClusterMap {
         let mut plain = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| MalformedMap)?;
         decoder.take(MOST_BYTES).read_to_end(&mut plain).map_err(|_| MalformedMap)?;
-        postcard::from_bytes(&plain).ok().filter(Self::is_consistent).ok_or(MalformedMap)
+        let (mut map, rest): (Self, _) = postcard::take_from_bytes(&plain).map_err(|_| MalformedMap)?;
+        if map.format.written >= FORMAT_6 && !rest.is_empty() {
+            map.old_region_names = postcard::from_bytes(rest).map_err(|_| MalformedMap)?;
+        }
+        Some(map).filter(Self::is_consistent).ok_or(MalformedMap)
     }
 
     fn is_consistent(&self) -> bool {
@@ -117,13 +130,14 @@ impl ClusterMap {
             && self.wanted.len() == seats
             && self.wanted.iter().all(|region| region.len() == shards)
             && self.members.values().all(|member| self.regions.contains(&member.region))
+            && self.old_region_names.values().all(|seat| seat.index() < seats)
     }
 
     /// Whether a node that goes by `old` should go by this instead.
     pub fn succeeds(&self, old: &Self) -> bool {
         self.epoch > old.epoch
-            && (&self.charter, &self.regions, self.shards.len())
-                == (&old.charter, &old.regions, old.shards.len())
+            && (&self.charter, self.regions.len(), self.shards.len())
+                == (&old.charter, old.regions.len(), old.shards.len())
     }
 
     /// A member, or one that was removed lately.
@@ -160,10 +174,6 @@ impl ClusterMap {
         self.seat_named(&self.member(node)?.region)
     }
 
-    pub fn seat_named(&self, region: &str) -> Option<Seat> {
-        self.regions.iter().position(|known| known == region).map(|index| Seat(index as u8))
-    }
-
     pub fn node_named(&self, name: &str) -> Option<NodeId> {
         self.members.iter().find(|(_, member)| member.name == name).map(|(&node, _)| node)
     }
@@ -188,7 +198,8 @@ impl ClusterMap {
     pub fn number_at_address(&self, member: &Member) -> Option<NodeId> {
         let is_vacant = |node: &NodeId| {
             self.member(*node).is_some_and(|it| {
-                it.peer == member.peer && (it.region == member.region || self.members.contains_key(node))
+                it.peer == member.peer
+                    && (it.region == self.present_name(&member.region) || self.members.contains_key(node))
             })
         };
         self.node_once_named(&member.name).filter(is_vacant).filter(|node| !self.destroyed.contains(node))

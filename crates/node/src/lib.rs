@@ -58,7 +58,7 @@ pub use config::{Config, Listen, ServeArgs};
 pub use digests::{DigestQuery, DigestScope, Digests};
 pub use http::batch_from_json;
 pub use import::{StoppedFolder, fingerprint_of_folder};
-pub use membership::{ClusterStatus, Finalised, MemberCommand, MemberStatus, split_number};
+pub use membership::{ClusterStatus, Finalised, MemberCommand, MemberStatus, RenameRegion, split_number};
 pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;
 pub use tls::TlsFiles;

@@ -4,6 +4,7 @@ mod changes;
 mod cluster;
 mod founding;
 mod growth;
+mod renaming;
 mod routes;
 mod silence;
 mod upgrade;

@@ -11,7 +11,7 @@ use trellis_api::{Error, ErrorCode};
 use super::Failure;
 use crate::digests::Digests;
 use crate::errors::invalid;
-use crate::membership::{self, ClusterStatus, Finalised, MemberCommand};
+use crate::membership::{self, ClusterStatus, Finalised, MemberCommand, RenameRegion};
 use crate::node::Node;
 
 type Shared = State<Arc<Node>>;
@@ -22,6 +22,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/join", post(join))
         .route("/v1/admin/init", post(init))
         .route("/v1/admin/members", post(command))
+        .route("/v1/admin/rename-region", post(rename_region))
         .route("/v1/admin/finalise", post(finalise))
         .route("/v1/admin/digests", post(digests))
 }
@@ -44,6 +45,12 @@ async fn command(State(node): Shared, body: Bytes) -> Result<Json<ClusterStatus>
         invalid(format!(r#"{error}; send {{"add": {{"name"}}}} or {{"remove": {{"name", "destroyed"?}}}}"#))
     })?;
     Ok(Json(command.run(&node).await?))
+}
+
+async fn rename_region(State(node): Shared, body: Bytes) -> Result<Json<ClusterStatus>, Failure> {
+    let rename: RenameRegion = serde_json::from_slice(&body)
+        .map_err(|error| invalid(format!(r#"{error}; send {{"from", "to"}}"#)))?;
+    Ok(Json(rename.run(&node).await?))
 }
 
 async fn finalise(State(node): Shared) -> Result<Json<Finalised>, Failure> {

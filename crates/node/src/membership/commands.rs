@@ -38,6 +38,14 @@ pub enum MemberCommand {
     },
 }
 
+/// The body of `POST /v1/admin/rename-region`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RenameRegion {
+    pub from: String,
+    pub to: String,
+}
+
 /// The body of `GET /v1/cluster`: what this node's map says of each member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -167,6 +175,19 @@ impl MemberCommand {
             }
             bring_about(node, change).await?;
         }
+        Ok(ClusterStatus::at(node))
+    }
+}
+
+impl RenameRegion {
+    /// Returns once the map has it.
+    pub(crate) async fn run(self, node: &Node) -> Result<ClusterStatus, Error> {
+        // This node's own map may be old, and show a name that has since been changed again.
+        if !latest(node).await?.1 {
+            let message = "cannot rename, since the cluster's map has no majority; see `trellis status`";
+            return Err(Error::new(ErrorCode::NoMajority, message));
+        }
+        bring_about(node, Change::RenameRegion { from: self.from, to: self.to }).await?;
         Ok(ClusterStatus::at(node))
     }
 }

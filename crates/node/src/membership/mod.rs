@@ -36,7 +36,9 @@ use trellis_replica::FilesId;
 use trellis_storage::DataFolder;
 
 pub use self::arrival::{Arrival, init, running_members};
-pub use self::commands::{ClusterStatus, MemberCommand, MemberStatus, already_founded, init_again};
+pub use self::commands::{
+    ClusterStatus, MemberCommand, MemberStatus, RenameRegion, already_founded, init_again,
+};
 pub use self::gossip::await_news;
 use self::message::Message;
 pub use self::namesakes::split_number;

@@ -212,6 +212,9 @@ fn log(map: &ClusterMap, change: &Change) {
         Change::WriteFormat(format) => {
             return tracing::info!(format, epoch = map.epoch, "finalised: nodes now write the new format");
         }
+        Change::RenameRegion { from, to } => {
+            return tracing::info!(from, to, epoch = map.epoch, "a region has been renamed");
+        }
         Change::Readmit(node) | Change::Return(node) => (name(node), "is back"),
         Change::Leave(node) => (name(node), "is leaving"),
         Change::Dismiss { node, .. } => (name(node), "is removed in its absence"),

@@ -1,0 +1,49 @@
+//! Renaming a region. The protocol knows a region only by its seat, so a name is a label.
+//!
+//! Configs name regions too, and cannot all change at one moment. So a name that a region has once had stands for that
+//! region for ever, and no other may take it.
+
+use trellis_format::FORMAT_6;
+use trellis_replica::Seat;
+
+use crate::{ClusterMap, Refusal, check_name};
+
+impl ClusterMap {
+    /// The seat of the region that has this name, or has had it.
+    pub fn seat_named(&self, region: &str) -> Option<Seat> {
+        let present = self.regions.iter().position(|known| known == region).map(|index| Seat(index as u8));
+        present.or_else(|| self.old_region_names.get(region).copied())
+    }
+
+    /// What the region is called now. A name that no region has had stays as it is.
+    pub(crate) fn present_name<'a>(&'a self, region: &'a str) -> &'a str {
+        self.seat_named(region).map_or(region, |seat| &self.regions[seat.index()])
+    }
+
+    pub(crate) fn rename_region(&mut self, from: &str, to: &str) -> Result<bool, Refusal> {
+        // An older build would take a map with other regions for another cluster's.
+        if self.format.written < FORMAT_6 {
+            return Err(Refusal::RenameNeedsFormat6);
+        }
+        check_name("region", to)?;
+        let seat = self.seat_named(from).ok_or_else(|| self.no_such_region(from))?;
+        let present = self.regions[seat.index()].clone();
+        if present == to {
+            return Ok(false);
+        }
+        // A late repeat must not undo the next rename.
+        if present != from {
+            return Err(Refusal::Renamed { from: from.into(), to: present });
+        }
+        if let Some(other) = self.seat_named(to).filter(|other| *other != seat) {
+            let region = self.regions[other.index()].clone();
+            return Err(Refusal::RegionNameTaken { name: to.into(), region });
+        }
+        let members = self.members.values_mut().chain(self.former.iter_mut().map(|(_, member)| member));
+        members.filter(|member| member.region == from).for_each(|member| member.region = to.into());
+        self.regions[seat.index()] = to.into();
+        self.old_region_names.remove(to);
+        self.old_region_names.insert(present, seat);
+        Ok(true)
+    }
+}
