@@ -31,6 +31,11 @@ It has a second: an increase outlives a concurrent checkout, and the name does n
 - Each outbox follows its list on a connection of its own, of the six that a browser has to a node over HTTP/1.1. So the app keeps one open, and only drains the others.
 - A receipt has no time to show, since a stamp is opaque.
 
+## The console
+
+Two faults were seen in the same trial. A reloaded page said "No loss" whatever the link lost, so it now asks the demo. At 1,280 px the field for a new item had 88 px, and the table of nodes was 100 px too wide.
+The form and the last two columns now wrap. On a phone that table still scrolls sideways.
+
 ## The other lists
 
 The header followed them with one `client.watch`, and stored a list only when its round changed. Offline, a list that had never been opened showed as "Untitled 0" and "Nothing to buy".

@@ -26,7 +26,7 @@ async function learnMembers() {
     member.url = member.isHere ? "" : `${location.protocol}//${member.http}`;
   }
   const inRegion = (region) => cluster.members.filter((member) => member.region === region);
-  const known = (member) => nodes.find((node) => node.member.name === member.name && node.member.url === member.url);
+  const known = (member) => nodes.find((node) => ["name", "region", "url"].every((key) => node.member[key] === member[key]));
   nodes = cluster.regions
     .flatMap((region) => inRegion(region).slice(0, MOST_NODES_PER_REGION))
     .map((member) => known(member) ?? new Readings(member));

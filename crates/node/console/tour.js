@@ -17,7 +17,8 @@ export function mountTour(members, control) {
       tick(kind);
       if (isCut && inCut[kind].add(name).size === 2) tick(`${kind} in a cut`);
     };
-    const member = members.find((member) => member.region === region);
+    // The region may have been renamed, but its nodes keep their names.
+    const member = members.find((member) => member.name.startsWith(`${region}-`));
     return new Shopper(document.getElementById(name.toLowerCase()), name, member, LIST, onDone);
   };
   const shoppers = [shopper("Ann", "west"), shopper("Bob", "east")];
@@ -28,6 +29,7 @@ export function mountTour(members, control) {
   };
   const loss = document.getElementById("loss");
   loss.addEventListener("change", () => send("loss", { percent: Number(loss.value), regions: ["west", "east"] }));
+  showLoss(loss, control);
 
   const onClick = (order, fields) =>
     document.getElementById(order).addEventListener("click", async () => {
@@ -45,4 +47,13 @@ export function mountTour(members, control) {
       if (node) shopper.showState(node.state);
     }
   };
+}
+
+/** The link may have been set to lose packets before this page was loaded. */
+async function showLoss(menu, control) {
+  const percent = await fetch(`http://${control}/loss/west/east`).then((answer) => answer.json()).catch(() => 0);
+  const isListed = [...menu.options].some(({ value }) => Number(value) === percent);
+  if (!isListed) menu.add(new Option(`West–east: ${percent}% loss`, percent));
+  menu.value = percent;
+  menu.disabled = false;
 }

@@ -4,13 +4,15 @@
 //! ```text
 //! POST /orders  {"order": "cut", "regions": ["east"], "one_way": false}
 //! ```
+//!
+//! `GET /loss/west/east` there gives the percentage of packets that a link is set to lose.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use axum::extract::{Request, State};
+use axum::extract::{self, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
@@ -87,6 +89,7 @@ pub fn router(demo: Arc<Demo>) -> Router {
     let origins: Vec<HeaderValue> = origins.collect();
     Router::new()
         .route("/orders", routing::post(take))
+        .route("/loss/{one}/{other}", routing::get(loss))
         .layer(from_fn_with_state(consoles, keep_pages_out))
         .layer(CorsLayer::new().allow_origin(origins).allow_headers([header::CONTENT_TYPE]))
         .with_state(demo)
@@ -122,6 +125,11 @@ async fn take(State(demo): State<Arc<Demo>>, Json(order): Json<Order>) -> (Statu
         Ok(report) => (StatusCode::OK, report),
         Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
     }
+}
+
+async fn loss(State(demo): State<Arc<Demo>>, ends: extract::Path<(String, String)>) -> Json<f64> {
+    let (one, other) = &*ends;
+    Json(demo.cluster.network().impairment_between(one, other).loss_percent)
 }
 
 fn obey(cluster: &LocalCluster, order: Order) -> Result<String> {

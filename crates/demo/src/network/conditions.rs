@@ -48,8 +48,12 @@ pub struct PerLink<T> {
 
 impl<T: Copy + Default> PerLink<T> {
     pub fn get(&self, route: &Route) -> T {
-        let unnamed = if route.from == route.to { T::default() } else { self.others };
-        self.named.get(&pair(&route.from, &route.to)).copied().unwrap_or(unnamed)
+        self.between(&route.from, &route.to)
+    }
+
+    pub fn between(&self, region: &str, other: &str) -> T {
+        let unnamed = if region == other { T::default() } else { self.others };
+        self.named.get(&pair(region, other)).copied().unwrap_or(unnamed)
     }
 
     pub fn set_all(&mut self, value: T) {

@@ -183,6 +183,10 @@ impl Network {
         Ok(())
     }
 
+    pub fn impairment_between(&self, region: &str, other: &str) -> Impairment {
+        self.conditions.lock().expect("no change of conditions panics").impairments.between(region, other)
+    }
+
     /// Bytes sent so far, for each ordered pair of regions.
     pub fn traffic(&self) -> Vec<Traffic> {
         self.directory.traffic()

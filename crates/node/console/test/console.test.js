@@ -65,6 +65,27 @@ test("a link that loses packets is named, with the way round it", async (context
   assert.equal(await note.count(), 0);
 });
 
+test("a page that is loaded later shows the loss that is set", async (context) => {
+  context.after(() => demo.order("loss", "0"));
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  // The menu has no line of its own for the second.
+  for (const percent of ["1", "0.5"]) {
+    demo.order("loss", percent, "west", "east");
+    await page.reload();
+    await eventually(() => page.locator("#loss option:checked").textContent(), `West–east: ${percent}% loss`);
+  }
+});
+
+test("a laptop and a phone show all of the field for a new item", async (context) => {
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  for (const width of [1280, 360]) {
+    await page.setViewportSize({ width, height: 800 });
+    const field = page.locator("#ann").getByPlaceholder("Add an item");
+    await field.fill("Add an item");
+    assert.ok(await field.evaluate((it) => it.scrollWidth <= it.clientWidth), `at ${width} px`);
+  }
+});
+
 test("two shoppers drift apart in a cut, only the majority claims, and healing merges them", async (context) => {
   const page = await open(context, `http://${demo.nodes[0].http}/`);
   const [ann, bob] = [page.locator("#ann"), page.locator("#bob")];
