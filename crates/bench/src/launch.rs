@@ -1,5 +1,7 @@
 //! Starting the cluster that a scenario asks for, on this machine.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use trellis_demo::{ClusterConfig, LocalCluster, cores};
 
@@ -14,6 +16,7 @@ pub fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
     config.regions = scenario.region_names().collect();
     config.nodes_per_region = args.nodes_per_region.unwrap_or(scenario.cluster.nodes_per_region);
     config.spares_per_region = scenario.cluster.spares_per_region;
+    config.spares_farther = scenario.cluster.spares_farther_ms.map(Duration::from_millis);
     config.settings.extend(size(args.scale / config.nodes_per_region as f64));
     config.settings.extend(scenario.cluster.node_settings(args.scale)?);
     for setting in &args.node_setting {

@@ -166,6 +166,8 @@ pub struct Cluster {
     /// Further nodes, for faults that `join` them.
     #[serde(default)]
     pub spares_per_region: usize,
+    /// The spares are at other sites, which adds this to each of their round trips.
+    pub spares_farther_ms: Option<u64>,
     /// Each way between two regions, once the lists are loaded. It shrinks with the scale.
     pub bandwidth_mbit: Option<f64>,
     /// Of all links between regions, once the lists are loaded.

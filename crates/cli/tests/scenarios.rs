@@ -196,3 +196,9 @@ fn no_claim_fails_while_the_cluster_doubles_and_halves() {
     expect(&report, "failed_claims", 0.0..=0.0);
     expect(&report, "fullest_node_ratio", 1.0..=1.25);
 }
+
+#[test]
+fn the_peak_is_answered_rightly_while_a_region_moves_to_another_site() {
+    let report = run("move-region", 20, &[]);
+    assert_eq!(report["history"]["faults"]["leave"], 1, "{}", report["history"]);
+}

@@ -1,4 +1,4 @@
-//! Nodes that join and leave during a run. They are the cluster's spares, so the founders are there throughout.
+//! Nodes that join and leave during a run. They are the cluster's spares, unless a scenario has a founder leave by name.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -50,14 +50,20 @@ impl Saboteur<'_> {
     }
 
     pub fn leave(&self, names: &[String]) -> Result<()> {
+        let founders = Vec::from_iter(self.cluster.founders().iter().filter(|it| names.contains(&it.name)));
+        // A region's last node cannot leave, and a spare may be slow to become a member.
+        let is_heir =
+            |node: &&Node| founders.iter().any(|it| it.region == node.region && it.name != node.name);
+        let mut heirs = self.nodes_in_use().into_iter().filter(is_heir);
+        heirs.try_for_each(|node| self.cluster.wait_until_takes_edits(&node.name))?;
         std::thread::scope(|scope| {
-            let leave = |spare: &'_ Node| {
-                self.cluster.remove(&spare.name)?;
-                lock(&self.spares.removed).insert(spare.name.clone());
+            let leave = |node: &'_ Node| {
+                self.cluster.remove(&node.name)?;
+                lock(&self.spares.removed).insert(node.name.clone());
                 Ok(())
             };
-            let asked: Vec<_> =
-                self.spares_named(names).map(|spare| scope.spawn(move || leave(spare))).collect();
+            let leaving = self.spares_named(names).chain(founders.iter().copied());
+            let asked: Vec<_> = leaving.map(|node| scope.spawn(move || leave(node))).collect();
             asked.into_iter().try_for_each(join)
         })
     }

@@ -65,5 +65,8 @@ pub fn mend(scene: &Scene) -> Result<()> {
     } else if scene.plan.scenario.has_faults() {
         eprintln!("-- due: end all faults");
     }
-    nodes::wait_for(&scene.http, &scene.map.members, scene.patience(), Status::is_whole)
+    let leaves = scene.plan.scenario.faults.iter().filter(|timed| matches!(timed.fault, Fault::Leave(_)));
+    let left = Vec::from_iter(leaves.flat_map(|timed| timed.fault.names()));
+    let members = Vec::from_iter(scene.map.members.iter().filter(|it| !left.contains(&&it.name)).cloned());
+    nodes::wait_for(&scene.http, &members, scene.patience(), Status::is_whole)
 }

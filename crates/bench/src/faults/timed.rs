@@ -59,6 +59,7 @@ pub enum Fault {
     Heal(Vec<String>),
     /// Spares, of which `cluster.spares_per_region` says how many there are. Without a name, all.
     Join(Vec<String>),
+    /// The same, or founders by their own names.
     Leave(Vec<String>),
     /// Lasts until the shards have come to rest. It names nobody.
     Rest(Vec<String>),

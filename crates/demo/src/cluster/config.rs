@@ -10,7 +10,7 @@ use toml::{Table, Value};
 
 use super::ports::Ports;
 use super::{Node, security};
-use crate::{NetworkConfig, REGIONS};
+use crate::{Network, NetworkConfig, REGIONS};
 
 const MOST_NODES_PER_REGION: usize = 200;
 
@@ -24,6 +24,9 @@ pub struct ClusterConfig {
     pub nodes_per_region: usize,
     /// Further nodes, which are set up to join but not started.
     pub spares_per_region: usize,
+    /// Puts each region's spares at a site of their own, this much farther from every other node, there and back.
+    /// To the network that site is a region named `REGION-new`.
+    pub spares_farther: Option<Duration>,
     /// Three ports for each node from here up, and two more. `None` finds free ones.
     pub first_port: Option<u16>,
     /// Goes into each node's config file, over anything that would be there otherwise.
@@ -52,6 +55,7 @@ impl ClusterConfig {
             regions: REGIONS.map(String::from).into(),
             nodes_per_region: 1,
             spares_per_region: 0,
+            spares_farther: None,
             first_port: None,
             settings: Table::new(),
             env: Vec::new(),
@@ -98,6 +102,28 @@ impl ClusterConfig {
             }
         };
         places.enumerate().map(node).collect()
+    }
+
+    /// Starts the network, with every node at its site.
+    pub(super) fn start_network(&self, listen: SocketAddr, nodes: &[Node]) -> Result<Network> {
+        let (mut config, new_site) = (self.network.clone(), |region: &str| format!("{region}-new"));
+        if let Some(farther) = self.spares_farther {
+            for (one, other) in
+                self.regions.iter().flat_map(|one| self.regions.iter().map(move |it| (one, it)))
+            {
+                let trip = self.network.round_trips.between(one, other) + farther;
+                let trips = config.round_trips.with(&new_site(one), other, trip);
+                config.round_trips = trips.with(&new_site(one), &new_site(other), trip);
+            }
+        }
+        let network = Network::start(listen, config)?;
+        for (index, node) in nodes.iter().enumerate() {
+            let is_away =
+                self.spares_farther.is_some() && index >= self.regions.len() * self.nodes_per_region;
+            let site = if is_away { new_site(&node.region) } else { node.region.clone() };
+            network.register(&node.name, &site, node.peer);
+        }
+        Ok(network)
     }
 
     pub(super) fn write_files(&self, dir: &Path, nodes: &[Node], proxy: SocketAddr) -> Result<()> {

@@ -114,10 +114,7 @@ impl LocalCluster {
         let ports =
             config.first_port.map_or_else(|| Ports::free(count), |first| Ports::from(first, count))?;
         let nodes = config.nodes(&dir, &ports);
-        let network = Network::start(ports.address(count - 2), config.network.clone())?;
-        for node in &nodes {
-            network.register(&node.name, &node.region, node.peer);
-        }
+        let network = config.start_network(ports.address(count - 2), &nodes)?;
         let access = security::prepare(&dir, &nodes, config.secured)?;
         let spare_address = ports.address(count - 1);
         if config.takes_orders {
