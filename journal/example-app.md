@@ -36,6 +36,9 @@ It has a second: an increase outlives a concurrent checkout, and the name does n
 Two faults were seen in the same trial. A reloaded page said "No loss" whatever the link lost, so it now asks the demo. At 1,280 px the field for a new item had 88 px, and the table of nodes was 100 px too wide.
 The form and the last two columns now wrap. On a phone that table still scrolls sideways.
 
+Both of its tests of double clicks then failed in one run of three on a starved machine, and the words of the failure were not kept. Reading found a race that fits: each answer drew the same rows again, and a button that is replaced while it is pressed gets no click.
+A new test holds an answer back until the press, and fails without the fix. That this was the cause is not proven.
+
 ## The other lists
 
 The header followed them with one `client.watch`, and stored a list only when its round changed. Offline, a list that had never been opened showed as "Untitled 0" and "Nothing to buy".

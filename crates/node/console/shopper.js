@@ -20,6 +20,7 @@ export class Shopper {
   #round = 0;
   #free = [];
   #watching;
+  #drawn;
 
   /** `onDone` hears of each request that has ended: `"edit"` or `"ordered"`. */
   constructor(card, name, member, list, onDone) {
@@ -63,6 +64,10 @@ export class Shopper {
     this.#free = Object.keys(list.items).filter((item) => !Object.hasOwn(list.claims, item));
     this.card.querySelector("form").all.disabled = this.#free.length === 0;
     this.card.querySelector("form").checkout.disabled = false;
+    // A button that is replaced while it is pressed gets no click, and each new watch begins with the list as it was.
+    const drawn = JSON.stringify({ ...list, position: undefined });
+    if (drawn === this.#drawn) return;
+    this.#drawn = drawn;
     drawItems(this.card.querySelector(".items"), list, ({ name: item, quantity, holder }) => {
       const button = (text, label, kind, click) => html("button", { class: kind, "aria-label": label, click }, text);
       const step = (text, words, by) => {

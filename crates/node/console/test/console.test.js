@@ -249,6 +249,28 @@ for (const [how, doubleClick] of Object.entries(doubleClicks)) {
   });
 }
 
+test("a press counts though an earlier answer comes before its release", async (context) => {
+  const [page, ann] = await openWith(context, ["tea"]);
+  let letAnswerThrough;
+  const isPressed = new Promise((resolve) => (letAnswerThrough = resolve));
+  await page.route(/\/change$/, async (route) => {
+    const response = await route.fetch();
+    await isPressed;
+    await route.fulfill({ response });
+  });
+  await press(ann, "More tea");
+  await eventually(items(ann), ["tea | 2"]);
+  await ann.getByRole("button", { name: "More tea" }).hover();
+  await page.mouse.down();
+  const watchedAnew = page.waitForResponse(/\/watch\?token=./);
+  letAnswerThrough();
+  await watchedAnew;
+  // Nothing shows that the same list has come again. Too short a wait can only hide the bug.
+  await sleep(500);
+  await page.mouse.up();
+  await eventually(items(ann), ["tea | 3"]);
+});
+
 test("erased text leaves the shoppers' logs, an open receipt and the feed", async (context) => {
   const [page, ann, , card] = await openWith(context, []);
   const { list } = await (await fetch(`http://${demo.nodes[0].http}/v1/lists/smiths?ordered=true`)).json();
