@@ -71,7 +71,7 @@ These remain, the likeliest first. The order is a judgement, since none of them 
 | Test | How it could fail | Evidence |
 |---|---|---|
 | `stress-05` | A stall of the machine starts [elections over full links](bugs/full-links-left-claims-in-doubt.md#what-is-left), and over 20 calls end in doubt | 2 of 24 earlier runs on shared cores. Three more runs had no call in doubt |
-| The property tests, in 24 files | They draw new cases in every run, so any run may find a rare bug | Those of `node` passed 30 more runs, of `check` 40, and of `lattice` 16. Those of `storage`, `transport` and `map` were not repeated |
+| The property tests, in 24 files | They draw new cases in every run, so any run may find a rare bug | Those of `node` passed 30 more runs, of `check` 40, of `lattice` 16, and of `storage` 7 to 20. Those of `transport` and `map` were not repeated |
 | The scenarios with random faults | The checker meets a history that nobody has seen | None failed in [the search above](#a-search-that-found-nothing). `hot-list` passed six more runs, three of them with four cuts of the leader |
 | `a_backlog_is_merged_whole` | It allows no failed edit behind the cut. A stall can leave [a session's first `remove` in doubt](spreading-load.md#what-failed-and-who-waited), and that ends as `unknown` | Never seen. No node dies in it |
 | `operators-28`, `guards-07` | They are expected to fail, and might pass or miss their set-up | The first failed as expected in four more runs. The second was not repeated |
