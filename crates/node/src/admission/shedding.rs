@@ -1,6 +1,7 @@
 //! Which requests a worker refuses when all together ask too much of it, before they have cost anything much.
 //!
 //! The sign of overload is a queue that stays late; a burst or a hiccup drains by itself and refuses nobody.
+//! On a busy worker that takes long, so a queue is also left alone for as long as it shrinks.
 //! The first to go are the requests of any *flow* that takes an unfair share, so that its flood is over before its
 //! neighbours notice. Only if the queue is still late does everybody's excess go. A flow is a household or a list
 //! ([`Account::flow`](super::Account::flow)).
@@ -23,6 +24,12 @@ const SHED_FLOODS_AFTER: Duration = Duration::from_millis(100);
 const SHED_ALL_AFTER: Duration = Duration::from_millis(600);
 /// The wait at which a queue is held in an overload. A shared machine can be slow for this long, and recover.
 const TOO_LATE: Duration = Duration::from_millis(200);
+/// A longer queue is served whole while its wait falls by one part in this many of the time that passes.
+const MIN_DRAIN_PART: u32 = 20;
+/// Waits differ by this much from one loop iteration to the next.
+const DRAIN_JITTER: Duration = Duration::from_millis(50);
+/// Clients take edits that wait for longer as the sign of a stalled node.
+const MAX_DRAINING: Duration = Duration::from_secs(1);
 /// A favoured request that has waited longer might end in doubt.
 const TOO_LATE_IF_FAVOURED: Duration = Duration::from_secs(2);
 /// So that a flood of claims cannot shut edits out, only one request in so many is spared, and only so many in a row.
@@ -70,11 +77,30 @@ impl Shares {
     }
 }
 
+/// Tells the queue that a stall has left from that of an overload.
+#[derive(Default)]
+struct Backlog {
+    /// The wait as shedding fell due, with some slack. Zero once the queue has failed to shrink from that.
+    ceiling: Duration,
+}
+
+impl Backlog {
+    fn is_draining(&mut self, waited: Duration, late_for: Duration) -> bool {
+        match late_for.checked_sub(SHED_ALL_AFTER) {
+            None => self.ceiling = (waited + DRAIN_JITTER).min(MAX_DRAINING),
+            Some(since) if waited + since / MIN_DRAIN_PART > self.ceiling => self.ceiling = Duration::ZERO,
+            Some(_) => {}
+        }
+        !self.ceiling.is_zero()
+    }
+}
+
 pub struct Shedding {
     /// What a flow is told that takes too much.
     unfair: Overload,
     review: Review,
     late_since: Option<Duration>,
+    backlog: Backlog,
     wary_until: Duration,
     last_flow: Option<u64>,
     /// Until then, that flow has neighbours.
@@ -107,6 +133,7 @@ impl Shedding {
             unfair,
             review,
             late_since,
+            backlog: Backlog::default(),
             wary_until,
             last_flow,
             company_until,
@@ -199,6 +226,7 @@ impl Shedding {
             return Ok(());
         }
         let late_for = now - *self.late_since.get_or_insert(now);
+        let is_draining = self.backlog.is_draining(waited, late_for);
         if late_for < SHED_FLOODS_AFTER && now >= self.wary_until {
             return Ok(());
         }
@@ -210,7 +238,7 @@ impl Shedding {
             self.wary_until = now + WARY_FOR;
             return Err(self.unfair);
         }
-        let is_too_late = late_for >= SHED_ALL_AFTER && waited >= TOO_LATE;
+        let is_too_late = !is_draining && waited >= TOO_LATE;
         // The door lets these in whatever the review says, so their refusals must not close it for the others.
         if is_too_late && is_favoured {
             let credit = self.credit_for_favours.checked_sub(REQUESTS_PER_FAVOUR);
@@ -361,6 +389,24 @@ mod tests {
         let mut shedding = Shedding::new(Overload::ListShare, QueueLimits::MAX.requests);
         let now = |number: u64| Duration::from_secs(1) + Duration::from_micros(number * 10);
         assert!((0..5000).all(|number| shedding.admit(1, Awaits::Disk, Duration::ZERO, now(number)).is_ok()));
+    }
+
+    #[test]
+    fn a_busy_worker_sheds_nothing_after_a_stall_unless_its_queue_fails_to_shrink() {
+        let shed_after = |stall_millis, gap_nanos: u64| {
+            let mut shedding = Shedding::new(Overload::ListShare, QueueLimits::MAX.requests);
+            let mut now = Duration::from_millis(stall_millis);
+            let is_shed = |number: &u64| {
+                let arrived = Duration::from_nanos(number * gap_nanos);
+                now = now.max(arrived);
+                let is_shed = shedding.judge_wait(*number, false, now - arrived, now).is_err();
+                now += Duration::from_micros(if is_shed { 1 } else { 10 });
+                is_shed
+            };
+            (0..500_000).filter(is_shed).count()
+        };
+        assert_eq!([shed_after(400, 11_000), shed_after(900, 12_000)], [0, 0]);
+        assert!(shed_after(400, 10_000) > 0 && shed_after(2000, 12_000) > 0);
     }
 
     #[test]
