@@ -113,6 +113,7 @@ These twelve, in this order, explain most of the design.
 | [fifty-thousand-seeds](fifty-thousand-seeds.md) | The 22 that failed, and two bugs that earlier runs found |
 | [one-slow-node](one-slow-node.md) | Why one slow node overloaded its group: a controller that took it for a full link, a retry budget, and a lock |
 | [restarts-under-load](restarts-under-load.md) | What a start, a crowded log and an absent region cost at the peak, and trials of the allocator and the beat |
+| [overload-that-spreads](overload-that-spreads.md) | Why one busy node overloaded its group, and how many lists should leave it |
 | [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |
 | [admission](admission.md) | One account for each household, charged for memory and work, so that no client can take a node down |
 | [small-budgets](small-budgets.md) | Why a flood took more than a small budget, and what HTTP/2 kept uncharged |

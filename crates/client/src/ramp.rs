@@ -4,6 +4,9 @@
 //! it would shed them, and hold up every claim that it witnesses. So its lists wait until it has caught up, and then
 //! return a few at a time.
 //! Lists leave in the same way if a node is too busy, or its disk stalls, while the other replicas have room.
+//!
+//! A call costs more away from home, so an overload spreads if more lists leave than must. A node that is only a little
+//! too busy therefore loses them slowly. And its *guests*, which another busy node has lost, leave before its own lists do.
 
 use std::mem::take;
 use std::time::Duration;
@@ -15,6 +18,10 @@ const RISES_IN: Duration = Duration::from_secs(8);
 const FALLS_IN: Duration = Duration::from_secs(5);
 /// What is left after a tick in which the node was strained.
 const AFTER_STRAIN: f64 = 0.98;
+/// The same if it is only a little too busy. Its queue shows the relief some twenty ticks later.
+const AFTER_SLIGHT_STRAIN: f64 = 0.996;
+/// What it loses beyond that, for the share of the calls that it sheds.
+const FALL_FOR_SHEDDING: f64 = 0.05;
 /// Beyond the round trip. Such a read has queued, or its list had to be fetched, which costs several times what a catch-up would.
 const SLOW_READ: Duration = Duration::from_millis(100);
 /// A node that is getting its lists back is strained if more than one read in so many is slow.
@@ -35,7 +42,11 @@ pub(crate) struct Ramp {
     share: f64,
     is_strained: bool,
     is_catching_up: bool,
+    /// It lacks lists only because it was too busy for them.
+    is_relieved: bool,
     /// In this tick.
+    has_failed_guest: bool,
+    sheds: u32,
     reads: u32,
     slow_reads: u32,
     busy_for: Duration,
@@ -52,6 +63,9 @@ impl Default for Ramp {
             share: 1.0,
             is_strained: false,
             is_catching_up: false,
+            is_relieved: false,
+            has_failed_guest: false,
+            sheds: 0,
             reads,
             slow_reads,
             busy_for,
@@ -64,17 +78,30 @@ impl Default for Ramp {
 
 impl Ramp {
     pub fn restart(&mut self) {
-        self.share = 0.0;
+        (self.share, self.is_relieved) = (0.0, false);
     }
 
     /// A node in full service keeps its lists, unless the others have room for them.
     pub fn note_shed(&mut self, others_have_room: bool) {
         self.is_strained |= self.share < 1.0 || others_have_room;
+        self.sheds += 1;
     }
 
-    pub fn note_read(&mut self, beyond_round_trip: Duration) {
+    /// Says whether it was slow.
+    pub fn note_read(&mut self, beyond_round_trip: Duration) -> bool {
+        let is_slow = beyond_round_trip > SLOW_READ;
         self.reads += 1;
-        self.slow_reads += u32::from(beyond_round_trip > SLOW_READ);
+        self.slow_reads += u32::from(is_slow);
+        is_slow
+    }
+
+    /// The call that it has just shed, or the slow read, was a guest's.
+    pub fn note_failed_guest(&mut self) {
+        self.has_failed_guest = true;
+    }
+
+    pub fn is_relieved(&self) -> bool {
+        self.is_relieved
     }
 
     pub fn note_ping(&mut self, is_catching_up: bool) {
@@ -113,11 +140,21 @@ impl Ramp {
     pub fn tick(&mut self, is_down: bool) {
         self.shunned_for = self.shunned_for.saturating_sub(TICK);
         self.busy_for = self.busy_for.saturating_sub(TICK);
-        let is_slow = take(&mut self.slow_reads) * READS_PER_SLOW > take(&mut self.reads);
-        let is_strained = take(&mut self.is_strained) || is_slow && self.share < 1.0;
+        let (reads, sheds, has_guests) =
+            (take(&mut self.reads), take(&mut self.sheds), take(&mut self.has_failed_guest));
+        let is_slow = take(&mut self.slow_reads) * READS_PER_SLOW > reads;
+        let is_strained = take(&mut self.is_strained)
+            || is_slow && self.share < 1.0
+            || has_guests && (is_slow || sheds > 0);
+        let is_sound = !is_down && self.shunned_for.is_zero() && !self.is_catching_up;
+        self.is_relieved = is_sound && if self.share < 1.0 { self.is_relieved } else { is_strained };
         self.share = match () {
             _ if !self.shunned_for.is_zero() || self.is_catching_up && self.share < 1.0 => 0.0,
             _ if is_down => self.share - TICK.div_duration_f64(FALLS_IN),
+            _ if is_strained && self.is_relieved && !has_guests => {
+                let shed_share = f64::from(sheds) / f64::from((sheds + reads).max(1));
+                self.share * (AFTER_SLIGHT_STRAIN - FALL_FOR_SHEDDING * shed_share).max(AFTER_STRAIN)
+            }
             _ if is_strained => self.share * AFTER_STRAIN,
             _ => self.share + TICK.div_duration_f64(RISES_IN),
         }
@@ -167,7 +204,7 @@ mod tests {
     fn slow_reads_keep_lists_from_returning_but_drive_none_away() {
         let share_after = |mut ramp: Ramp, slow_of_100| {
             for _ in 0..400 {
-                (0..100).for_each(|read| ramp.note_read(2 * SLOW_READ * u32::from(read < slow_of_100)));
+                (0..100).for_each(|read| _ = ramp.note_read(2 * SLOW_READ * u32::from(read < slow_of_100)));
                 ramp.tick(false);
             }
             ramp.share
@@ -194,5 +231,25 @@ mod tests {
         }
         assert!((480..580).contains(&admitted_after(&mut ramp, 1, false).len()));
         assert_eq!(admitted_after(&mut ramp, 4, false).len(), 1000);
+    }
+
+    /// The share after a second in which `shed` calls of each hundred were shed, and all reads were slow.
+    fn share_after_a_busy_second(shed: u32, are_guests: bool) -> u32 {
+        let mut ramp = Ramp::default();
+        for _ in 0..1000 / TICK.as_millis() {
+            (0..shed).for_each(|_| ramp.note_shed(!are_guests));
+            (shed..100).for_each(|_| _ = ramp.note_read(2 * SLOW_READ));
+            if are_guests {
+                ramp.note_failed_guest();
+            }
+            ramp.tick(false);
+        }
+        (100.0 * ramp.share) as u32
+    }
+
+    #[test]
+    fn a_node_loses_its_own_lists_by_how_much_it_sheds_and_its_guests_before_it_sheds() {
+        assert_eq!([0, 2, 50].map(|shed| share_after_a_busy_second(shed, false)), [100, 81, 44]);
+        assert_eq!([0, 2].map(|shed| share_after_a_busy_second(shed, true)), [44, 44]);
     }
 }

@@ -253,6 +253,14 @@ impl Router {
             > candidates.len()
     }
 
+    /// For a call that `link` has shed or been slow with. It is a guest if its own node was too busy for it.
+    pub fn note_if_guest(&mut self, link: usize, list: &str, route: &Route) {
+        let home = self.candidates(list, route).first().copied();
+        if home.is_some_and(|home| home != link && self.links[home].ramp.is_relieved()) {
+            self.links[link].ramp.note_failed_guest();
+        }
+    }
+
     /// The best live link that is not in `avoid`. `None` means that the call has to wait.
     pub fn choose(&mut self, list: &str, route: &Route, avoid: &[usize]) -> Option<usize> {
         let mut warming = None;

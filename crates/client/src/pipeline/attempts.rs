@@ -279,7 +279,7 @@ impl<T> Pipeline<T> {
             }
             answer => {
                 let refreshed_by = pending.refreshed_at.map(|link| self.router.links[link].member.clone());
-                let Pending { context, submission: Submission { call, .. }, terms, .. } =
+                let Pending { context, submission: Submission { call, route, .. }, terms, .. } =
                     self.pending.remove(key);
                 self.retries.earn(call.is_ordered());
                 self.early_moves.earn(call.is_ordered());
@@ -287,7 +287,10 @@ impl<T> Pipeline<T> {
                 if call.is_edit() {
                     ramp.note_edit(false);
                 } else if matches!(call, Call::Read(_)) && !call.is_ordered() {
-                    ramp.note_read((now - at).saturating_sub(health.round_trip().unwrap_or_default()));
+                    let waited = (now - at).saturating_sub(health.round_trip().unwrap_or_default());
+                    if ramp.note_read(waited) {
+                        self.router.note_if_guest(link, call.list(), &route);
+                    }
                 }
                 let (node, trail) = (Some(self.router.links[link].member.clone()), terms.trail);
                 let repeated = trail.doubt.is_some();
@@ -395,6 +398,7 @@ impl<T> Pipeline<T> {
             matches!(error.overload(), Some(QueueLate | QueueFull | CacheFull | StoreBehind | LogBehind));
         if is_busy {
             self.router.links[link].ramp.note_busy();
+            self.router.note_if_guest(link, call.list(), route);
         }
         let is_alone = is_busy && self.router.has_room(call.list(), route);
         self.router.links[link].ramp.note_shed(is_alone);

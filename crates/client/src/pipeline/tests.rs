@@ -171,3 +171,32 @@ async fn lists_leave_a_node_whose_edits_stall_unless_it_answers_most_or_the_othe
     assert!(lists_left(1, false) < 100);
     assert_eq!([lists_left(50, false), lists_left(1, true)], [1000; 2]);
 }
+
+#[tokio::test]
+async fn slow_reads_drive_lists_from_a_node_only_if_a_busy_one_has_lost_them() {
+    let lists_at_north = |is_west_busy: bool| {
+        let mut client = client_of("ours");
+        [WEST, NORTH, EAST].into_iter().for_each(|link| client.reaches(link));
+        for _ in 0..40 {
+            let west = &mut client.router.links[WEST].ramp;
+            if is_west_busy {
+                west.note_shed(true)
+            } else {
+                west.restart()
+            }
+            west.tick(false);
+        }
+        let north_admits = |client: &Pipeline<()>| {
+            (0..1000).filter(|list| client.router.links[NORTH].ramp.admits(&list.to_string())).count()
+        };
+        let mut lists = (0..).map(|list: u32| list.to_string());
+        let list = lists.find(|list| client.router.choose(list, &Route::Nearest, &[]) == Some(NORTH));
+        let call = Call::Read(trellis_api::ReadRequest { list: list.unwrap(), ..Default::default() });
+        client.submit(Submission { call, route: Route::Nearest, session: 0 }, ());
+        client.end_attempt(0, Answer::Shown(Shown::default()), Instant::now() + Duration::from_secs(3600));
+        client.router.links[NORTH].ramp.tick(false);
+        north_admits(&client)
+    };
+    assert!(lists_at_north(true) < 1000);
+    assert_eq!(lists_at_north(false), 1000);
+}
