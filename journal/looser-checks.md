@@ -206,3 +206,33 @@ None was fixed. The same reader held each against the product's five promises, a
 
 **The counter is the closest call.** The bound on sums (fault 9) does not cover it: `edits-37` has about 100 additions, not 512, and nobody declares a disk destroyed.
 Adding 0 is the only way to end the refusal, any client may send it, and that case then reads 2,101 where 1,101 is right. The operator must correct the value by hand.
+
+## From 20a18e74 to 467a78e3
+
+By a reader who wrote none of these, and ran nothing. The commits that [took checks back](#what-was-taken-back) had another reader.
+
+| Check | Verdict |
+|---|---|
+| `CopiesDestroyed` (b7c17d35) | **Stricter** on the whole: no read is voided, and a later read makes the edit due again. It names an edit by node and time, so any other that was under way there at that moment, in any list, loses its proof by reads too. That is a little looser |
+| The regions' vote (11dd930e) | **Looser, and as strict as the promise.** It waits out every possible median, of which the old lead is one. That differs only where a region's nodes disagree, and could then hide a needless `id_expired`. The claim must still run afterwards |
+| The leap of a monotonic clock (df2955c6) | Stricter: its excuse is gone, and its story must pass |
+| The oracles for kept rows (5b1e9b8f) | As strict: they demand an exact quantity. `lapsed` mirrors the store, so only the two searches in `rounds.rs` are independent. One story was renamed, and demands the same |
+| Blurred tokens (a0cb3b26) | Stricter: the other item's removal must succeed, and leave the unseen add. The refusal beyond 256 items is now pinned as right |
+| `copies: 2` (58526439) | Stricter than before, but **looser than the promise**: any second node's harm excuses a loss, even in the same region. The simulator restates the worker's code, and does not run it |
+| The other new tests | They only add demands. Four bugs are held by tests that must fail (0ef5bc67, 961c3249, 777cb012) |
+| The fill of `long-list` (5d70ae65) | No check. Its set-up now avoids an overload that 1,024 adds at once to one list cause |
+
+| Promise, against 3192f28e | Verdict |
+|---|---|
+| Erased text (5b1e9b8f) | **Weaker.** A given-up disk can bring it back. The store did so before, but the guarantees still say that only a restore can |
+| 256 blurred items (a0cb3b26) | **Weaker in words,** though the store refuses less: any item may now be refused beyond them. The known issue is deleted, but stays before finalising, for a token that was blurred earlier, and after 256 interrupted runs. The API names none of those three |
+| Items that are not summed (5b1e9b8f) | A new limit. Such an item grows until a checkout, `set` or `remove` |
+| A `keep` in doubt (9b152c6f), and `expect` after a loss or over plain gRPC (02e85a55) | Not weaker, since both operations are new. The last is an exception to "`invalid` until finalised" |
+| A writer's 30 days (02e85a55) | Weaker, where the record of ids is corrupt at every replica. Nothing counts twice |
+
+**The store.** No loss, wrong answer or change to format 5's bytes was found in 5b1e9b8f, a0cb3b26, df2955c6, a59f86f1, 01e73dae or 331ccc9e, nor a claim that old and new nodes decide differently.
+Past rounds, lists of blurred items and old names of regions all need format 6. The earlier collection of late copies, the clocks' lapse and the wider `vouch` act before it, but change no step's result.
+The arithmetic of the flow's sums and long items was only skimmed.
+
+**By chance.** The new searches, stories and 240 seeds are fixed, so they change only with the code. A change of traces can flip a test that must fail, or lead a seed into one of the four open bugs.
+`move-region` (5dd70bbe), `members-41`, `quorum-12` and three tests of the console run real processes. No race was found in them, but `move-region` gives the checker a new history in each run.
