@@ -1,6 +1,6 @@
 # A late copy from a given-up disk kept erased text
 
-Status: fixed where the copy cannot count. Otherwise it is [a limit](../../docs/faults.md#lists-and-tokens-are-bounded). Suspected by reading, and then tested.
+Status: fixed where the copy cannot count. Otherwise it is [a known issue](../../README.md#known-issues). It was first written down as a limit, which weakened the promise of an erase. Suspected by reading, and then tested.
 
 **How it showed.** A list was erased, and its masks were collected. A disk that no collection had waited for then brought second copies of erased edits.
 
