@@ -149,6 +149,7 @@ These twelve, in this order, explain most of the design.
 | [audits](audits.md) | The past runs of the audit, and what it found |
 | [checking-the-fast-paths](checking-the-fast-paths.md) | Held answers and filters under kills that lose unsynced writes, and one wrong quantity |
 | [the-manual](the-manual.md) | Rewriting the manual for a newcomer, without losing a fact |
+| [last-checks](last-checks.md) | A fresh clone, the packages, and what earlier releases wrote: what passed, and what did not finish |
 | [long-checks](long-checks.md) | The last runs of the checks that are too long for CI |
 | [figures-of-earlier-formats](figures-of-earlier-formats.md) | Faults, bad links, interfaces and other stores, as measured on formats 4 and 5 |
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
