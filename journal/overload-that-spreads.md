@@ -55,11 +55,11 @@ Each run was this, with the surges and faults of its row. Old and new took turns
 | At the limit, as above. Failed calls of 4 million, in two runs | 160,492 and 232,155 | 56,228 and 50,296 |
 | The same: CPU for each success, µs | 37.0 and 37.8 | 34.7 and 34.8 |
 | The same: a read's median, ms | 46 and 67 | 19 and 7 |
-| A surge of 5, while north runs a third of the time. Failed calls, in two runs | 15,022 and 2,892 | 62,032 and 1,578 |
+| A surge of 5, while north runs a third of the time. Failed calls, in four runs | 15,022; 2,892; 7,089; 66,393 | 62,032; 1,578; 0; 0 |
 | Steps up to three times the best rate, and that for a minute. Successes a second, in one run | 142,000 | 157,000 |
 | The same, against the run's best step | 0.97 | 1.00 |
 
-The row with a slow node shows no gain, and its worse run is the new build's. The old build failed 0 and 45,847 calls there in two earlier runs, so it is within the noise.
+The row with a slow node is within the noise: the old build failed 0 and 45,847 calls there in two earlier runs.
 The new client on the old nodes failed no call at the limit, in one run at a quieter time.
 
 No run had a violation. After the long overload, refusals ended within a second. But in both builds later seconds had a p99 over 1.5 times the usual, so **"normal 3 s later" is still missed** by the benchmark's measure.
