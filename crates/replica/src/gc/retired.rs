@@ -122,9 +122,12 @@ impl<O: Object> Visit<'_, O> {
                 && !self.replica.damage.is_provisional(&self.slot.key)
     }
 
-    /// For a dot in a token. One that may be lost must not pass for retired.
+    /// For a dot in a token. One that may be lost must not pass for retired, unless the object itself has recorded that.
+    /// A note of loss spans all that the object's vector lacked, and so its retired edits too.
     pub fn can_show(&self, dot: Dot) -> bool {
-        self.slot.seen().has(dot) || self.has(dot) && !self.replica.losses.may_include(&self.slot.key, dot)
+        self.slot.seen().has(dot)
+            || self.slot.seen().get(dot.origin) == 0 && self.slot.object.has_retired(dot) == Some(true)
+            || self.has(dot) && !self.replica.losses.may_include(&self.slot.key, dot)
     }
 
     /// A replica that has yet to learn of the token's epoch may hold turns that were given up.
@@ -295,4 +298,22 @@ fn an_edit_that_the_shard_counts_by_mistake_does_not_pass_for_retired() {
             [&rig.slot.object, &peers].map(|it| rig.cx.bytes(|out| it.view(Point::Merged, out)));
         assert_eq!(own, theirs, "no fetch would bring them");
     }
+}
+
+#[test]
+fn a_note_of_loss_does_not_take_an_edit_that_the_object_has_recorded_as_retired() {
+    use trellis_mesh::NodeId;
+
+    use crate::recovery::losses::Span;
+    use crate::rig::{ME, Rig, edits, key};
+    let [retired, lost] = [1, 2].map(|number| edits(NodeId(1), number).iter().next().unwrap());
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    rig.slot.object.apply(retired, &Seen::NONE, &[]).unwrap();
+    let (delta, _) = rig.visit().unagreed();
+    rig.slot.object.agree(&delta).unwrap();
+    rig.slot.object.retire(&edits(NodeId(1), 1), true);
+    rig.slot.remember(&rig.shard.replica, &edits(NodeId(1), 2), &[]);
+
+    rig.replica().losses.note_lost(1, &key(), Span::between(0, lost).into_iter());
+    assert_eq!([retired, lost].map(|it| rig.visit().can_show(it)), [true, false]);
 }
