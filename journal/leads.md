@@ -94,3 +94,9 @@ Every shard ordered, and reported lost edits that nobody accepted. It was not tr
 
 **Seen:** in seed 75 `--with holes,total-loss,rot,early-acceptance` on `c06be69c`, the only failure of 1,000, the claim that probes for order after an accepted loss got `id_expired` until its time ran out.
 Its last attempts all had one id. That was [a leap of a monotonic clock](bugs/monotonic-leap-barred-new-ids.md). Its trace is the same without [spare rows](spare-rows.md).
+
+## A counter's position with no outcome
+
+**Seen:** in seed 410012356 on `5b1e9b8f`, a counter ended at position 13, and its clients knew outcomes for only 12. All three logs had holes, and a loss had been accepted.
+The thirteenth operation had been applied somewhere, but its client got `unknown`. After the loss its position stayed taken, under nobody's id, and its own id got `id_expired`.
+That is [as designed](receipts-after-a-loss.md), and the simulator's books of a counter do not allow for it. They stop before they compare the counter's value, so that was not checked. Nor was it traced why no log could give the operation back.
