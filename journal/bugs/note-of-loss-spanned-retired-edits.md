@@ -9,6 +9,6 @@ The token still named them. `can_show` believed the note, the peers had nothing 
 
 **Fix.** A list of format 6 records the last dots of the origins that it has retired. `can_show` now believes that record before any note, just as it believed the vector before the retirement.
 
-**Left.** The record cannot tell of origins before its latest eight, nor in a list that first retired some before format 6. The note then still decides.
+**Left.** The record cannot tell of origins before its latest eight, nor in a list that first retired some before format 6. The note then still decides, as `known_issue_a_note_of_loss` shows.
 
 **Test.** `a_note_of_loss_does_not_take_an_edit_that_the_object_has_recorded_as_retired`. With that change alone the seed passes.

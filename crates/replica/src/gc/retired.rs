@@ -302,6 +302,18 @@ fn an_edit_that_the_shard_counts_by_mistake_does_not_pass_for_retired() {
 
 #[test]
 fn a_note_of_loss_does_not_take_an_edit_that_the_object_has_recorded_as_retired() {
+    assert_eq!(shown_beside_a_note_of_loss(true), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "left: [false, false]")]
+fn known_issue_a_note_of_loss_does_not_take_an_edit_that_was_retired_before_format_6() {
+    assert_eq!(shown_beside_a_note_of_loss(false), [true, false]);
+}
+
+/// Whether a token may name a retired edit, and a lost one. The note spans both.
+#[cfg(test)]
+fn shown_beside_a_note_of_loss(is_of_format_6: bool) -> [bool; 2] {
     use trellis_mesh::NodeId;
 
     use crate::recovery::losses::Span;
@@ -311,9 +323,9 @@ fn a_note_of_loss_does_not_take_an_edit_that_the_object_has_recorded_as_retired(
     rig.slot.object.apply(retired, &Seen::NONE, &[]).unwrap();
     let (delta, _) = rig.visit().unagreed();
     rig.slot.object.agree(&delta).unwrap();
-    rig.slot.object.retire(&edits(NodeId(1), 1), true);
+    rig.slot.object.retire(&edits(NodeId(1), 1), is_of_format_6);
     rig.slot.remember(&rig.shard.replica, &edits(NodeId(1), 2), &[]);
 
     rig.replica().losses.note_lost(1, &key(), Span::between(0, lost).into_iter());
-    assert_eq!([retired, lost].map(|it| rig.visit().can_show(it)), [true, false]);
+    [retired, lost].map(|it| rig.visit().can_show(it))
 }
