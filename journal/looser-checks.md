@@ -236,3 +236,17 @@ The arithmetic of the flow's sums and long items was only skimmed.
 
 **By chance.** The new searches, stories and 240 seeds are fixed, so they change only with the code. A change of traces can flip a test that must fail, or lead a seed into one of the four open bugs.
 `move-region` (5dd70bbe), `members-41`, `quorum-12` and three tests of the console run real processes. No race was found in them, but `move-region` gives the checker a new history in each run.
+
+## The last changes
+
+By another reader who wrote none of these. The verdicts come from reading alone.
+
+| Change | Verdict |
+|---|---|
+| `rename-region` (331ccc9e) | No loss or wrong answer found. Outcomes, tokens, clocks and the second copy go by the seat, or by names from one map. It is refused before format 6, and a map without old names keeps its bytes, so a rolling upgrade never meets it. `succeeds` no longer compares the names, but still the charter, which has the cluster's id |
+| The same, at its edges | Two were not in the manual, and now are. A connected Rust client's `Route::Region` with the old name finds no replica, so those calls fail. A restore takes its names from the configs: if those have the old one, an `unheard` that named that region names all. Both err on the safe side |
+| `copies: 2` (58526439) | Stricter: the new condition can only take an excuse away. It is still looser than the promise, as said above, and a disk that was only away counts as the second harm |
+| The console (0769f0c6, 5cbb22a3) and `move-region` (5dd70bbe) | Their tests only add demands. The console's code was not read |
+| A late queue that shrinks (e5bdddcc) | It only serves calls that were shed before, and none that has waited over a second. No test was changed. The bound for an overload that lasts is the same |
+| Guests of a busy node (3251c266) | It changes only which replica a call goes to first, and neither ids nor tokens nor what may be sent again. Its tests use no real time |
+| The readings in 4ac6fb1b, and the known issues of 8bb7ef7a | They change no check. The two weaker promises above are taken back, and listed as bugs |
