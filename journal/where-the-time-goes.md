@@ -8,6 +8,7 @@
 2. How far is each phase from the hardware's limit, what do the machines do meanwhile, and which are last?
 3. What do the failures cost at the whole peak, and what gives way first above it?
 4. How much do fifteen servers carry now?
+5. Do a thousand nodes start, idle cheaply, and replace fifty under load? One machine holds 300.
 
 ## The method
 
@@ -46,3 +47,7 @@ The last five minutes took 53.7 cores and the first five 50.9, while other tenan
 
 **But 866,480 calls failed, or 0.06%, and claim p99 missed 180 ms.** All but one were calls of a single generator in 90 s. It had lost over half of its machine, and sent up to 7 s late, with a deadline of 10.
 The other generator of its region used the same nodes meanwhile, and had no failure. The remaining call was of another starved generator.
+
+## The failures
+
+A node, a region and the hot list's leaders died at the whole peak, a node refilled, and a region was cut off. No ledger had a violation.
