@@ -19,7 +19,12 @@ Seed 75 `--with holes,total-loss,rot,early-acceptance` on `c06be69c` failed in t
 and a copy of its rule now lapses by itself after 2.4 s, which is that and the longest round. A host that reads it before the tick sees what it would see just after: no majority's clocks yet.
 A smaller leap is within the 10 s that the history tolerates. The simulator's allowance for leaps of monotonic clocks is deleted.
 
+**That went too far.** A rule also lapsed when the mesh was merely late, and a host without one lets no id expire. `receipts-01` lets a day pass in two minutes, so its mesh is often 2.4 s behind, and it failed five runs of five:
+an id that used to expire within 2.5 hours had not after 24. Now a rule lapses only if the machine's two clocks differ by over 2 s on the time since the vote.
+So if both leap together, by the same amount, the first cause remains. The simulator does not draw that.
+
 **Fix of the second.** An echo that was held for longer than its heartbeat has been away is not measured.
 
 **Tests.** `a_loss_bars_no_new_id_after_its_minute_even_if_a_monotonic_clock_has_leapt` and `the_votes_do_not_leap_with_the_uptime_before_they_are_counted_again` fail without the first fix,
 and `a_node_hears_the_time_soon_after_its_leap_though_its_peers_have_just_leapt` without the second.
+`the_votes_outlast_a_late_tick_if_both_clocks_have_counted_the_time` and `receipts-01` hold the first fix to leaps.

@@ -63,14 +63,23 @@ struct Bounds {
     passed_everywhere: Option<i64>,
     /// A slow link may be slow one way only, which makes a right clock look wrong by half its round trip.
     tolerance: i64,
-    /// The uptime at the vote.
-    counted_at: Duration,
+    /// This machine's clocks at the vote.
+    counted_at: Now,
+}
+
+impl Bounds {
+    /// If both of the machine's clocks have counted the time since the vote, then the mesh is only late.
+    fn may_have_leapt(&self, now: Now) -> bool {
+        let by_uptime = now.uptime.saturating_sub(self.counted_at.uptime);
+        let by_system = now.system_micros.saturating_sub(self.counted_at.system_micros);
+        by_uptime > RULE_LIFE && micros(by_uptime).abs_diff(by_system) > micros(LEAP)
+    }
 }
 
 impl ClockRule {
     pub fn read(&self, now: Now) -> Clock {
         let Now { uptime, system_micros } = now;
-        let Some(bounds) = self.0.filter(|it| uptime <= it.counted_at + RULE_LIFE) else {
+        let Some(bounds) = self.0.filter(|it| !it.may_have_leapt(now)) else {
             return Clock { uptime, system_micros, wall_micros: system_micros, ..Clock::default() };
         };
         let at = |offset: i64| u64::try_from(offset + signed(micros(now.uptime))).unwrap_or(0);
@@ -106,7 +115,7 @@ impl Clocks {
     }
 
     /// Takes the clocks of the nodes in reach. A region votes by the median of its nodes, or else as before.
-    pub fn count(&mut self, counted_at: Duration, mut readings: Vec<(Region, Offset)>) {
+    pub fn count(&mut self, counted_at: Now, mut readings: Vec<(Region, Offset)>) {
         readings.sort_unstable();
         let mut heard = Vec::new();
         for nodes in readings.chunk_by(|one, next| one.0 == next.0) {
@@ -159,7 +168,7 @@ fn a_right_clock_is_left_alone_when_its_links_are_slow_one_way() {
     // Readings come at once, but half of a round trip of 800 ms is added to them.
     let peer = Offset::of(now.system_micros, now.uptime, Duration::from_millis(400));
     let mut clocks = Clocks::new(3);
-    clocks.count(now.uptime, vec![(Region(0), own), (Region(1), peer), (Region(2), peer)]);
+    clocks.count(now, vec![(Region(0), own), (Region(1), peer), (Region(2), peer)]);
     assert_eq!(clocks.rule().read(now).wall_micros, now.system_micros);
 }
 
@@ -167,7 +176,7 @@ fn a_right_clock_is_left_alone_when_its_links_are_slow_one_way() {
 fn an_old_vote_does_not_speak_for_a_local_clock_that_has_been_set_back_since() {
     let then = Now { uptime: Duration::from_secs(9), system_micros: 1 << 50 };
     let mut clocks = Clocks::new(1);
-    clocks.count(then.uptime, vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
+    clocks.count(then, vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
     let now = Now { system_micros: 1 << 49, ..then };
     assert_eq!(clocks.rule().read(now).passed_everywhere_micros, now.system_micros);
 }
@@ -177,8 +186,7 @@ fn a_small_leap_of_the_uptime_does_not_stay_in_the_time_that_has_passed() {
     let mut clocks = Clocks::new(1);
     for leap in [0, 248] {
         let now = Now { uptime: Duration::from_millis(9000 + leap), system_micros: 1 << 50 };
-        clocks
-            .count(now.uptime, vec![(Region(0), Offset::of(now.system_micros, now.uptime, Duration::ZERO))]);
+        clocks.count(now, vec![(Region(0), Offset::of(now.system_micros, now.uptime, Duration::ZERO))]);
         assert!(clocks.rule().read(now).passed_micros <= now.system_micros + micros(CLOCK_ERROR));
     }
 }
@@ -187,9 +195,19 @@ fn a_small_leap_of_the_uptime_does_not_stay_in_the_time_that_has_passed() {
 fn the_votes_do_not_leap_with_the_uptime_before_they_are_counted_again() {
     let then = Now { uptime: Duration::from_secs(9), system_micros: 1 << 50 };
     let mut clocks = Clocks::new(1);
-    clocks.count(then.uptime, vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
+    clocks.count(then, vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
     let read = |later| clocks.rule().read(Now { uptime: then.uptime + later, ..then });
     assert_eq!(read(LEAP).passed_micros, then.system_micros + micros(LEAP));
     let leapt = read(Duration::from_secs(60));
     assert_eq!((leapt.passed_micros, leapt.wall_micros), (0, then.system_micros));
+}
+
+#[test]
+fn the_votes_outlast_a_late_tick_if_both_clocks_have_counted_the_time() {
+    let then = Now { uptime: Duration::from_secs(9), system_micros: 1 << 50 };
+    let mut clocks = Clocks::new(1);
+    clocks.count(then, vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
+    let late = 2 * RULE_LIFE;
+    let now = Now { uptime: then.uptime + late, system_micros: then.system_micros + micros(late) };
+    assert_eq!(clocks.rule().read(now).passed_micros, now.system_micros);
 }
