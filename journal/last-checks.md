@@ -1,6 +1,6 @@
 # The last checks of the release
 
-All of this is on the code of `3b1bab70`, so it says nothing of later commits. The machine had a load of 100 to 230 on its 32 cores,
+Unless a section names another commit, this is on the code of `3b1bab70`, so it says nothing of later commits. The machine had a load of 100 to 230 on its 32 cores,
 and the builds got two to four of them. That is why several checks did not finish. None failed through the product.
 
 ## A fresh clone
@@ -41,4 +41,51 @@ The new fields and verdicts, which can stop a Rust program from compiling, stood
 **Only 17 of the 112 mistakes were planted**, 6 of them among the 17 that are new since 3192f28e. Each was caught. The run was stopped before its last step, which shows that those tests pass without a mistake.
 They were `agree-on-own-rows`, `call-a-damaged-shard-clear`, `make-shadows-at-once`, `report-a-loss-before-the-peers-rejoin`, `store-pooled-entries-as-an-own-hole`, `trust-have-for-retired`, `bar-by-the-leaders-commit`, `catch-up-with-one-peer`, `collect-what-not-all-have`, `count-acks-of-other-lives`, `count-no-founder`, `drop-changes-without-catching-up`, `forget-a-rival-life`, `go-on-without-a-trace`, `ignore-a-token`, `inherit-nothing`, `keep-undecided-past-a-snapshot`.
 
-**No fuzzer ran.** Their build did not finish, so [the last recorded run](long-checks.md) of all targets is still that of `6f6516c`, from before format 6.
+**No fuzzer ran** then, since their build did not finish. They ran [later](#fuzzers).
+
+## Seeds, mistakes and fuzzers on the last code
+
+These ran only on cores that CI left idle, and were stopped to give a second run of CI the machine. **None found a fork, a loss or a wrong answer.** They say nothing of commits after `6152f31e`.
+
+### Seeds
+
+**10,500 ran, of the 40,000 that were planned.** The command was `trellis-sim --from N --seeds M`, in the profile `sweep`.
+
+| Code of | Seeds | Failed |
+|---|---|---|
+| `8bb7ef7a`, which lacks fec602fd | 5,000 from 420,000,000 | 0 |
+| `6152f31e` | 5,500 from 420,005,000 | 2 |
+
+In both failures, a connected majority decided no claim at some node for 13 s or more.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 420005361 | [The leader could not fetch the edits that it lacked](bugs/leader-without-its-bulk-lane-stays.md) | New, and open |
+| 420010425 | One node's frames kept to a flapping relay, beside direct links that had stopped flapping. They took 181 ms to a peer 28 ms away, and four in five from its peers were lost | Probably [the known issue](bugs/flapping-relay-outranked-a-sound-link.md). Whether the links were marked was not checked. Four monotonic clocks had leapt just before |
+
+### Planted mistakes
+
+On `48dd5b11`, the newest went first, and 49 were caught. With the 17 above that makes **66 of 112**. One was missed, and one does not build.
+These runs were also stopped before their last step. CI passed the same tests on `6152f31e`, with no mistake.
+
+- `keep-acks-of-an-earlier-life` applies, but **no longer compiles**: it names a module that has moved. So `scripts/plant-mistakes` stops there. The branch `kept/sweep-checks` corrects the name, which was not run.
+- **`make-shadows-on-an-ended-incarnations-answer` is no longer caught** by the story that names it, which passes with the mistake. The script had got through the unit tests and one telling of `rules`, `races` and `bugs` without a failure when it was stopped.
+  Probably the second series of shadows (e91e83e4) now saves that edit anyway. The story runs in format 6, so whether format 5 still needs the rule is untested.
+- Three others were under way: `rerun-a-forgotten-id`, `rejoin-from-two` and `trust-a-log-with-a-hole`.
+- `blame-a-disk-for-a-peers-lost-list` is the only one that is new since 3192f28e and was never planted.
+
+The other 40 without a result are `answer-before-the-sync`, `await-nobody-after-a-withdrawal`, `believe-a-crawling-relay`, `believe-any-clock`, `collect-nothing`, `confirm-as-if-all-were-heard`, `count-an-unsynced-copy`, `count-answers-from-before-a-move`, `fetch-for-the-stranded`, `forget-an-id`, `go-on-from-outrun-disks`, `ignore-a-rejoined-empty-disk`, `ignore-the-digest-of-lives`, `inherit-no-lives`, `keep-a-stale-log`, `keep-the-origin`, `lead-from-an-old-disk`, `let-an-absent-node-go`, `never-touch-strays`, `open-without-settling`, `rejoin-before-the-promises`, `repeat-as-if-all-were-heard`, `report-no-unsalvaged-edit`, `retire-what-not-all-have`, `run-a-withdrawn-entry`, `send-before-the-sync`, `skip-the-gather`, `stay-founded`, `stay-verified-while-refilling`, `step-on-merged`, `store-before-the-sync`, `store-no-late-index`, `store-past-an-undecided-entry`, `take-one-word-for-two-disks`, `take-promises-of-an-earlier-move`, `trust-a-witness-of-other-lives`, `verify-by-the-log-alone`, `vote-from-an-old-disk`, `vote-in-the-adopted-term`, `vouch-for-a-new-seat`.
+
+### Fuzzers
+
+`fuzz/run 90` ran all 18 targets on `48dd5b11`, and eight of them ran again. They found no bug in the store, but many got too little CPU to show much.
+
+| Inputs, over both runs | Targets |
+|---|---|
+| 850,000 to 5.6 million | `format_3_object`, `credential`, `cluster_map`, `transport_frame`, `token` |
+| 30,000 to 110,000 | `backup`, `provider_keys`, `log_files`, `http_path`, `object`, `heartbeat` |
+| **Only 900 to 12,000** | `host_frame`, `store_files`, `log_record`, `imported_object`, `grpc_request`, `passed_on_call`, `json_request` |
+
+- **`token` fails, by its own mistake.** It demands that a sealed token opens as it was. Since 8c36e409, opening drops an enclosed token unless the client asks for it with `shown.`.
+  The branch `kept/sweep-checks` demands both of those, and the figure above is for that version. Nobody else has read that change.
+- Three targets reported a timeout in the second run, because they had been paused for 311 s. Each of those inputs takes under 30 ms.

@@ -250,3 +250,5 @@ By another reader who wrote none of these. The verdicts come from reading alone.
 | A late queue that shrinks (e5bdddcc) | It only serves calls that were shed before, and none that has waited over a second. No test was changed. The bound for an overload that lasts is the same |
 | Guests of a busy node (3251c266) | It changes only which replica a call goes to first, and neither ids nor tokens nor what may be sent again. Its tests use no real time |
 | The readings in 4ac6fb1b, and the known issues of 8bb7ef7a | They change no check. The two weaker promises above are taken back, and listed as bugs |
+| A retired edit beside a note of loss (fec602fd) | No wrong answer found. The list's record says yes only for its latest eight origins, which it knows exactly, and never by its filter. The list's vector said the same before the retirement. It changes no stored byte |
+| The clocks' vote beside a late mesh (a10dcc10) | No wrong answer found, and no test is looser. A vote now lapses in fewer cases than after df2955c6, and in more than before it. If both of a machine's clocks leap alike, that bug remains, as its entry says. No fresh seed has run on this change |
