@@ -21,7 +21,7 @@ The five nodes that share shards are a *group*, and a group had a disturbed mach
 
 The load rose to the peak in 80 s. The run is the twenty minutes from the 90th second.
 
-## The table
+## The table for 25 servers
 
 | | Loading 660 million items | Catching up after it | The run: 1.22 million calls a second |
 |---|---|---|---|
@@ -36,18 +36,77 @@ The load rose to the peak in 80 s. The run is the twenty minutes from the 90th s
 | **Disk** | 16%, of which 4 idle in a wait for it | | 8%, of which 3 idle in a wait for it |
 | **Taken by other tenants** | 6% | 40% of the last machine | 5% |
 | **Kernel threads, the recorder** | 6% | | 8.5% |
-| **Waiting, and for what** | 38%, for the generators. Four kept to the cap. The others' windows were full of calls to their region's slowest node | 24 machines were idle | 48%, for the next call. Workers slept 75% of the time, ran 21% and waited for a core 4%. The log was in a write or sync 56% of the time, 1.0 ms each |
+| **Waiting, and for what** | 38%, for the generators. Four kept to the cap. The others had idle cores too, so we infer that they waited for their region's slowest node | 24 machines were idle | 48%, for the next call. Workers slept 75% of the time, ran 21% and waited for a core 4%. The log was in a write or sync 56% of the time, 1.0 ms each |
 | **A call's mean wait inside its node** | | | Ordered 153 ms, of which 139 are the farthest round trip. Edit 3.9. Read 1.2. A bare round trip to the node took 4.5 ms under load, and the rest is the ingress and the generator |
-| **Why the last were last** | Slower machines. West, central and east each had a node that lost 18 to 35% of its machine | A slower machine. East-1 lost 40% of its cores throughout, fell 1.8 million batches behind, and then copied up to 50,000 lists a second | Slower machines, and waiting for them. 94% of the ordered operations that took over 200 ms in their node were in a group with a disturbed machine, since a claim polls every replica. In other groups 0.2% took so long. 81% of the edits over 25 ms were on a disturbed machine |
+| **Why the last were last** | Slower machines. West, central and east each had a node that lost a quarter of its machine or more for a time | A slower machine. East-1 lost about 40% of its cores, fell 1.8 million batches behind, and then copied up to 50,000 lists a second | Slower machines, and waiting for them. 94% of the ordered operations that took over 200 ms in their node were in a group with a disturbed machine, since a claim polls every replica. In other groups 0.2% took so long. 81% of the edits over 25 ms were on a disturbed machine |
 
 The shares come from the kernel's counts of all 25 servers, and `perf` divides the nodes' own part. For loading they cover the first 140 s.
+The disks' limit is from a write of 512 MiB on each idle machine, which their hosts may have cached. [The reports](reports/where-the-time-goes.json) have the benchmark's figures.
 
 **The servers carried the peak, and no answer was wrong.** The ledgers had no violation in 1.46 billion calls. `trellis check` found none in a million attempts on other lists beside them.
-The last five minutes took 53.7 cores and the first five 50.9, while other tenants took as much in both. A node's memory stayed under 7.7 GB, and its store under 14.
+The last five minutes took 53.7 cores and the first five 50.9, while other tenants took as much in both. A node's memory stayed under 7.7 GB, and its store under 14.5.
 
 **But 866,480 calls failed, or 0.06%, and claim p99 missed 180 ms.** All but one were calls of a single generator in 90 s. It had lost over half of its machine, and sent up to 7 s late, with a deadline of 10.
 The other generator of its region used the same nodes meanwhile, and had no failure. The remaining call was of another starved generator.
 
+
+## Above the peak
+
+The same cluster took steps of 35 to 45 s. The two generators that had been starved were replaced, and two of the five groups had `threads = 8`.
+
+| Times the peak | Failed | Claim p50, p99 | Read p50, p99 | The nodes' cores | µs a call |
+|---|---|---|---|---|---|
+| 1.25 | none | 170, 299 | 11, 106 | 62 | 41 |
+| 1.5 | none | 171, 317 | 12, 87 | 70 | 38 |
+| 1.75 | none | 176, 395 | 12, 120 | 76 | 36 |
+| 2 | none for 15 s, then 3% | 180, failed | 16, failed | 82 | |
+| 2.5 | 9.5% | 303, 11,500 | 125, failed | 99 | |
+
+So a further call costs about 25 µs, and about 0.9 of a core on each node does not depend on the load. A sound node served up to 160,000 calls a second. No ledger had a violation.
+
+**What gave way first was the group with the slowest machine.** The other four held twice the peak.
+
+1. South-2 lost 55% of its machine, and its clients went elsewhere. That raised west-2, which was undisturbed, from 147,000 calls a second to 165,000.
+2. West-2's queue grew late. What it served then fell to 47,000 a second, while it refused 257,000.
+3. Both fell behind, by 0.9 and 6 million edits, and copied under 1,000 lists a second. Peers' edits took 0.60 of a core on west-2, against 0.32 on a sound node that served three times the calls.
+4. Back at the peak's rate, calls all but stopped failing within 15 s. South-2, still starved, caught up only when the load ended.
+
+At 2.5 times, the two groups with eight workers shed calls too, and the generators were near their own limit. Clients now move fewer lists to the next node (`3251c266`), which has not run at twice the peak.
+
+**More workers do not help**, which was our guess from the idle cores beside a node that sheds. At twice the peak, ten nodes with eight workers took 34 cores, and ten with five took 31. Their workers waited twice as long for a core.
+Those ten had just been restarted, so their caches were colder. Threads wait for a core here while two are idle; these kernels are set to pack threads onto few cores, and we did not try another setting.
+
 ## The failures
 
-A node, a region and the hot list's leaders died at the whole peak, a node refilled, and a region was cut off. No ledger had a violation.
+All ran at the whole peak on the same 25 servers, with five workers. A death was SIGSTOP for 30 s, then SIGKILL, an emptied page cache, and a start. None was a real loss of power.
+[Scaling](../docs/scaling.md#failures-at-the-whole-peak) has the results beside their targets. No ledger had a violation.
+
+| | West returns after 30 s | An empty node refills | North returns after ten minutes |
+|---|---|---|---|
+| It took | 40 s | 262 s for 8.1 million lists | 174 s, the last 24 without load |
+| The limit | 0.3 s: 12 million edits at 0.9 µs, on 40 cores | 2.4 s: 7.3 GB at the disk's rate | 3 s: 144 million edits at 0.9 µs, on 40 cores |
+| Half, 90%, the last | Of five nodes: 23, 40, 40 s | Of its lists: 100, 220, 262 s | Of 25 nodes: 44, 156, 174 s |
+| Its cores: the node, the tunnel, waiting for the disk, taken by others, idle | not counted | 37, 5, 7, 5 and 44% | In the north: 49, 10, 9, 2 and 20% |
+| Why the last were last | not traced | Waiting for others. Its sources were saturated, and the last 16 shards took 30 s with six cores idle | More work, and pauses. Each node of the north copied nothing for 44 to 68 s. North-2's log was 1.7 GB long meanwhile, and its store wrote over 200 MB a second |
+
+- **A refill overloads its sources.** Its clients had gone to the four other nodes of the group. The two nearest each also loaded 20,000 to 35,000 cold lists a second for it, and their store threads took up to 1.3 cores. They shed calls, the others did in turn, and 236,000 failed. The refill does not slow down when its source sheds.
+- **[The catch-up still stands](fourth-peak.md#a-catch-up-that-stands-still) while the log is crowded.** The refill no longer did.
+- **Collection had not ended** a minute after the cut's load did, so its time is unknown.
+- **The wiped node had taken edits that no other had yet**, and 86 calls got `session_lost`. The contract allows that. The benchmark excused only four, perhaps because our script killed the node up to 0.4 s later than the scenario said. In three runs it also did not excuse 180 to 270 calls that got `behind`. None of these was traced.
+- **One of the hot list's 30 sessions [never recovered](bugs/concurrent-rescues-wedged-a-session.md).** `trellis check` found no violation in that run's 285,000 attempts, but could not trace the tokens of 76,000. The other failures have only the ledgers' verdict: the history beside the first was started too late.
+
+## A thousand nodes
+
+`6152f31e` ran on 25 machines of 8 cores, forty nodes to each, with `threads = 1`, `memory_mib = 512` and `replace_after_s = 15`. All were ready within 24 s. An idle node took 0.89% of a core at the median and 1.7% at most, and 42 MiB at most.
+
+`thousand.toml` at scale 0.05 took 80 cores, or 1,300 µs a call, since a message carried 1.1 calls and each node kept its beat for 60 calls a second. There was no violation.
+But 2% of the calls failed with `no_replica` for as long as the fifty nodes were dead.
+
+**That was found by a slip.** The generators missed their first start, so those fifty had already been killed, replaced and started once, without load. Nodes that return together are given the same shards,
+since [the same history gives the same layout in every region](membership.md). Their logs show 20 shards with all five replicas among those fifty. The second kill took all copies of those out of reach, until the nodes were started again.
+Nothing was lost, and only 50 other calls failed, as `unknown`. But machines that fail together once may well do so again, so this is the worst place for those replicas. A first loss of fifty under load has still not been run.
+
+## Slips of our own
+
+- A restart came before the killed process had freed its port, so two whole groups were down when the steps above the peak first began. That run was stopped, and is not counted.
+- The generators are as noisy as the servers, and their delays are part of every wait. In the main run they sent 50 ms late at p99.
