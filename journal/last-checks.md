@@ -89,3 +89,52 @@ The other 40 without a result are `answer-before-the-sync`, `await-nobody-after-
 - **`token` fails, by its own mistake.** It demands that a sealed token opens as it was. Since 8c36e409, opening drops an enclosed token unless the client asks for it with `shown.`.
   The branch `kept/sweep-checks` demands both of those, and the figure above is for that version. Nobody else has read that change.
 - Three targets reported a timeout in the second run, because they had been paused for 311 s. Each of those inputs takes under 30 ms.
+
+## What clients sent and got, on `6152f31e`
+
+By a reader who wrote none of the store. Each run was made once, on a `quick` build and on three to eight cores that CI shared, at a load of 120 to 260. So no time means much.
+**No run showed a wrong answer, a second winner, or a loss beyond the allowance.** Two later fixes, `a10dcc10` and `a90d5c43`, were read. On them only `ageing` ran, and was clean.
+An attempt at `clocks` there found its first port taken, and never began.
+
+[The list of promises](../tests/audit/PROMISES.md) was first held against the manual. It gained three, lost three outdated marks of "known broken", and gained two.
+
+| Run | Size | Result |
+|---|---|---|
+| The audit, all 50 profiles with `upgrade`: `--seed 125816 --seconds 45 --clients 1` | 1,945,901 requests, 721 faults | 48 clean. All 56 rules were checked. Two losses were excused, in `snapshots` |
+| `faults.toml --scale 0.001`, seeds 9101 to 9103, every attempt recorded, then `trellis check` | 2,352,332 attempts | No violation, no answer after 5 s, and no late refusal by a minority. Each run excused 61,000 to 77,000 edits that a lost disk may have taken |
+| `hot-list.toml --scale 0.001 --seed 9104`, the same | 812,028 attempts | No violation, but **1,776 answers after 5 s** |
+| `tests/upgrade/prove`, from format 5 | 1,497,280 attempts | Passed, and no call failed |
+| The same with `KILLS=1` | 1,494,574 attempts, 20 kills | Passed. Seven calls ended as `unknown` |
+
+The audit was stopped after 39 profiles to make room for CI. Four that were under way had no result, and began again with the other seven.
+
+### The failures
+
+| Where | What | Kind |
+|---|---|---|
+| `holes` | `majority_orders` 19. East's store rotted at 81 s. From 89 to 109 s it had only west and south, which lagged, and some claims got `unknown` | A stall. It fits `known_issue_a_hole_in_one_list`, which this profile is there to show |
+| `rot` | The backup exited with 3, and no answer bore out a loss. It held all that was owed | A cautious report, most likely. West had taken 60 edits behind a cut when its log got three holes. What those held was not traced |
+| `hot-list` | The late answers took up to 7.8 s at the client. All were on the hot list, from two of its nodes, and sent while its leader was cut off. Its claims then went on failing until the flood had ended | A stall, not traced. Its 15 nodes shared three cores with CI. One claim and 12 reads of other lists failed |
+
+### Odd requests against the last changes
+
+On real processes. The scripts are on the branch `kept/record-probes`. The control is a build from before these changes.
+
+| Change | What was tried | Result | Control |
+|---|---|---|---|
+| Kept sets (`4ac6fb1b`) | 100 drawn histories of 12 phases under cuts, each also with an edit of another item behind a lasting cut. Then also with amounts times 10⁸, with second copies, as a long item, and with erases | All 496 twins that were judged showed what their plain history did | 15 of 495 differed |
+| Blurred tokens (`961c3249`) | 32 to 600 `brief` claims without a read, in up to seven joined tokens. Then 6,459 removals, also behind a cut | Each took just what it had seen, or was refused. No other item's was refused up to 288 claims | Some were from 33 |
+| `rename-region` (`4ac6fb1b`) | Renames there and back, bad names and two rivals, under load and in a cut. Then an old disk, an empty one, a join, a restart of all and a restore | Every add and claim stood. The restored cluster has the names in its configs | |
+
+Four twins with second copies got `behind`, and were not judged. That is [the stated limit](../docs/faults.md#lists-and-tokens-are-bounded) of a token that has no room to name an edit. The control had five.
+
+### The ledger can object to a right answer
+
+Two runs of `faults.toml` tried its new range, with 1,000 lists and 57 to 120 checkouts a second. The range never objected. But in the second an item that had been decreased to 0 "shows as 4".
+
+Its changes at east were +9, −6, +5, −3, −3, +1, +4, −3, −3, +2 and −3, and its receipts had 3 and then 4.
+A replay gives just those, if east is cut off after the +9, and one stranded session resends its two decreases of 3 before the majority's checkout. So does the control.
+That is right: those two take from the receipt, the −6 dies with the add that it saw, and the other three cannot take all of the later adds.
+
+The ledger forgets an item at 0, as if every checkout had an unbroken run of its edits. **That is not fixed.** It needs `mix.hides`, and a decrease, an add, a decrease to 0, a rescue and a checkout within one cut.
+It came once in 180,000 edits of these mixes, and is far less likely in CI's.
