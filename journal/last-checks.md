@@ -93,8 +93,8 @@ The other 40 without a result are `answer-before-the-sync`, `await-nobody-after-
 ## What clients sent and got, on `6152f31e`
 
 By a reader who wrote none of the store. Each run was made once, on a `quick` build and on three to eight cores that CI shared, at a load of 120 to 260. So no time means much.
-**No run showed a wrong answer, a second winner, or a loss beyond the allowance.** Two later fixes, `a10dcc10` and `a90d5c43`, were read. On them only `ageing` ran, and was clean.
-An attempt at `clocks` there found its first port taken, and never began.
+**No run showed a wrong answer, a second winner, or a loss beyond the allowance.** Two later fixes, `a10dcc10` and `a90d5c43`, were read. On a release build with both, only `ageing` and `clocks` ran, and were clean.
+A first try of `clocks` had found its port taken, and never began.
 
 [The list of promises](../tests/audit/PROMISES.md) was first held against the manual. It gained three, lost three outdated marks of "known broken", and gained two.
 
