@@ -50,9 +50,36 @@ The last five minutes took 53.7 cores and the first five 50.9, while other tenan
 The other generator of its region used the same nodes meanwhile, and had no failure. The remaining call was of another starved generator.
 
 
+## The table for fifteen servers
+
+This is `6152f31e`, built with the same profile, in which a worker sheds nothing while its queue shrinks, and clients move fewer lists. It ran on the first three of each region's servers, loaded anew, with the same setting.
+The load rose through 60, 73 and 86% in 190 s, with no failure. The limits are counted as above.
+
+| | Loading | The run |
+|---|---|---|
+| **It took** | 182 s. No server was behind at its end | 20 minutes |
+| **Against the limit** | 7× the 25 s of CPU. Our cap of 4.2 million items a second allowed 157 s | Claims 1.2× at p50, and 2.1× at p99. Edits 5× and reads 4× at p50. CPU 36.0 µs, or **6×**. Logs 1.04×, and all writes to disks 7.5×. Links 1.2× |
+| **Half, 90% and the last had finished** | Generators: 163, 182, 182 s. All servers by 183 | All servers within 2 s of the last call. Comparing 12.2 million lists took the generators 61, 64 and 65 s |
+| **Typical and slowest 1%, in ms** | not recorded | Claim 167, 315. Release 168, 324. Checkout 168, 334. Edit 11.4, 138. Read 8.7, 114. An edit shows everywhere in 83, 213 |
+| **Computing** | The nodes took 47% of the cores, and were not profiled | 18% |
+| **Sending** | The tunnels 7% | 21%, of which the tunnels 10 |
+| **Disk** | 5% idle in a wait for it | 12%, of which 5 idle in a wait for it |
+| **Other tenants; kernel threads and the recorder** | 3%; 7% | 5%; 9% |
+| **Waiting, and for what** | 31%, mostly for the cap | 34%, for the next call. Workers slept 51% of the time, ran 34% and waited for a core 15%. The log was in a write or sync 65% of the time, 1.3 ms each |
+| **A call's mean wait inside its node** | | Ordered 162 ms. Edit 7.5. Read 2.6 |
+| **Why the last were last** | West's three generators were last. That was not traced | Slower machines, and fuller ones. 63% of the ordered operations over 200 ms were in a group with a disturbed machine, which was so for 18% of the time. But 2.2% of the others took that long too, against 0.2% on 25 servers |
+
+**Fifteen servers carried the peak: one call of 1.46 billion failed, as `unknown`, and no answer was wrong.** That call was not traced. `trellis check` found no violation in 590,000 attempts on other lists beside them.
+Claim p99 missed 180 ms. The last five minutes took 44.6 cores and the first five 43.3. A store grew to 18 GB, which left 6 GB of its disk free.
+
+[The last run on fifteen](fourth-peak.md) collapsed at this load. We cannot say how much of the difference is the code: other tenants took 12% then and 5% now, and this build is profile-guided. No failure was tried on fifteen.
+
+**What stands in the way.** Typical claims are within twice the limit, and CPU is not. Its largest parts, in µs, are transport 6.2, clients' sockets 5.1, checkpoints 4.2, ordered operations 4.1 and handling requests 4.0, so no single fix gains much.
+The slowest claims mostly wait for a slow replica's answer to their poll, or that is our reading of where they occur.
+
 ## Above the peak
 
-The same cluster took steps of 35 to 45 s. The two generators that had been starved were replaced, and two of the five groups had `threads = 8`.
+The 25 servers took steps of 35 to 45 s. The two generators that had been starved were replaced, and two of the five groups had `threads = 8`.
 
 | Times the peak | Failed | Claim p50, p99 | Read p50, p99 | The nodes' cores | µs a call |
 |---|---|---|---|---|---|
@@ -78,7 +105,7 @@ Those ten had just been restarted, so their caches were colder. Threads wait for
 
 ## The failures
 
-All ran at the whole peak on the same 25 servers, with five workers. A death was SIGSTOP for 30 s, then SIGKILL, an emptied page cache, and a start. None was a real loss of power.
+All ran at the whole peak on the 25 servers, with five workers. A death was SIGSTOP for 30 s, then SIGKILL, an emptied page cache, and a start. None was a real loss of power.
 [Scaling](../docs/scaling.md#failures-at-the-whole-peak) has the results beside their targets. No ledger had a violation.
 
 | | West returns after 30 s | An empty node refills | North returns after ten minutes |
@@ -109,4 +136,5 @@ Nothing was lost, and only 50 other calls failed, as `unknown`. But machines tha
 ## Slips of our own
 
 - A restart came before the killed process had freed its port, so two whole groups were down when the steps above the peak first began. That run was stopped, and is not counted.
+- All of this took 504 core-hours, of which about 40 went on the two false starts.
 - The generators are as noisy as the servers, and their delays are part of every wait. In the main run they sent 50 ms late at p99.
