@@ -136,5 +136,5 @@ Nothing was lost, and only 50 other calls failed, as `unknown`. But machines tha
 ## Slips of our own
 
 - A restart came before the killed process had freed its port, so two whole groups were down when the steps above the peak first began. That run was stopped, and is not counted.
-- All of this took 504 core-hours, of which about 40 went on the two false starts.
+- All of this took 509 core-hours, of which about 55 went on the two false starts.
 - The generators are as noisy as the servers, and their delays are part of every wait. In the main run they sent 50 ms late at p99.
