@@ -63,6 +63,15 @@ The scenarios' bounds have room: `rescued_calls` was 39 to 47 against a bound of
 The checker now calls long tokens `T1`, `T2` and so on, and spells them out after the proof. `scripts/test` repeats the proof in its summary.
 A scenario that breaks a promise keeps its history and logs.
 
+## A checkpoint that was not put off
+
+2027-01-10. `admin-13` failed in a full run with "the node reports no loss". Its set-up, repeated, did so once in 113 times, and then **no add was missing**: the store was right.
+`put_off_checkpoints` asks for a copy of each shard, which makes a checkpoint only if an object has changed. In a new cluster none has, so in 15 tries of 15 it made none.
+The first one still came at a random moment of 30 s, and now and then saved the edits that the case meant to lose.
+
+With a checkpoint forced just before the kill, `admin-13`, `operators-23`, `operators-26` and `operators-28` all fail. They now make one edit first, as `operators-21` does. No check or limit of theirs has changed.
+`imports-02` and `operators-25` pass either way, so they are left alone, though such a run shows less. `operators-22` also calls it before any edit, and was not tried.
+
 ## What may still fail by chance
 
 2027-01-10. Each open bug was held against the tests that CI runs on real processes, mostly by reading. [One that `hot-list` could meet](bugs/blurred-token-at-a-lagging-replica.md) is fixed.
