@@ -138,3 +138,30 @@ That is right: those two take from the receipt, the −6 dies with the add that 
 
 The ledger forgets an item at 0, as if every checkout had an unbroken run of its edits. **That is not fixed.** It needs `mix.hides`, and a decrease, an add, a decrease to 0, a rescue and a checkout within one cut.
 It came once in 180,000 edits of these mixes, and is far less likely in CI's.
+
+## The last runs of CI
+
+Both were `.ci/run` in a fresh clone, beside other work. **No run has passed whole.** The second had the last change to the store, and its one failure was mended afterwards.
+
+| Code | Result |
+|---|---|
+| `6152f31e` | Two cases failed: `receipts-01`, by [a fix that went too far](bugs/monotonic-leap-barred-new-ids.md), and `catch-up-02`, by [adds that grew with restarts](bugs/adds-carried-every-origin.md). All else passed, but the run was stopped before its calm phase |
+| With both fixes, as in `5765aabd` | All passed in 27 minutes but `admin-13`, [whose set-up was wrong](flaky-tests.md#a-checkpoint-that-was-not-put-off) |
+
+These were repeated with the second run's builds, and none failed.
+
+| Tests | Runs of each |
+|---|---|
+| `catch-up-02`. In five of them the refill grew 1.71 to 1.79 times, where 2 fails | 13 |
+| `receipts-01` | 5 |
+| `admin-13`, `operators-23` in both forms, `operators-26` and `operators-28`, with their new set-up | 13 |
+| `members-41` and `quorum-12` | 26 |
+| The scenario `move-region` | 14 |
+| The console in a browser | 12 |
+| The example app | 5 |
+| `stress-05` | 6 |
+
+With the first run's builds, the property tests of `transport` passed 200 runs, those of `map` 60, and the unit tests of `lattice` 40.
+The other scenarios, the end-to-end tests and the other cases of overload ran only within CI.
+
+**The lattice's long searches.** On `5b1e9b8f`, 100,000 histories passed in `rounds::` and in `sums::`. `anything::format_6` was stopped after 25 minutes without a result, and the other searches did not begin.
