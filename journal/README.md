@@ -175,6 +175,7 @@ These twelve, in this order, explain most of the design.
 | [cache-misses](cache-misses.md) | Huge pages, fewer allocations and larger leaves, why none was kept, and a way of measuring that misled |
 | [cold-memory](cold-memory.md) | Huge pages without the stall, spare blocks and huge text, which gained nothing; and what pinning threads gains |
 | [pgo](pgo.md) | A profile-guided build, what it gains, and what fat LTO and newer instructions do not |
+| [last-figures](last-figures.md) | Format 6 in turn with the last release and the baseline, through each interface, and what stands in the way |
 | [three-builds-measured](three-builds-measured.md) | The last release, the plain build and the profile-guided one, in turn, and what a full machine serves |
 | [short-paths-measured](short-paths-measured.md) | What the short paths gained together on a quiet machine, and where the rest of the time is |
 | [cadence](cadence.md) | What a turn costs whatever it carries, why slower beats for some work do not pay, and syncs that end on the beat |

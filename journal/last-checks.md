@@ -68,7 +68,7 @@ In both failures, a connected majority decided no claim at some node for 13 s or
 On `48dd5b11`, the newest went first, and 49 were caught. With the 17 above that makes **66 of 112**. One was missed, and one does not build.
 These runs were also stopped before their last step. CI passed the same tests on `6152f31e`, with no mistake.
 
-- `keep-acks-of-an-earlier-life` applies, but **no longer compiles**: it names a module that has moved. So `scripts/plant-mistakes` stops there. The branch `kept/sweep-checks` corrects the name, which was not run.
+- `keep-acks-of-an-earlier-life` applied, but **no longer compiled**: it named a module that has moved. The name is corrected, and the mistake has not run since.
 - **`make-shadows-on-an-ended-incarnations-answer` is no longer caught** by the story that names it, which passes with the mistake. The script had got through the unit tests and one telling of `rules`, `races` and `bugs` without a failure when it was stopped.
   Probably the second series of shadows (e91e83e4) now saves that edit anyway. The story runs in format 6, so whether format 5 still needs the rule is untested.
 - Three others were under way: `rerun-a-forgotten-id`, `rejoin-from-two` and `trust-a-log-with-a-hole`.
@@ -86,8 +86,8 @@ The other 40 without a result are `answer-before-the-sync`, `await-nobody-after-
 | 30,000 to 110,000 | `backup`, `provider_keys`, `log_files`, `http_path`, `object`, `heartbeat` |
 | **Only 900 to 12,000** | `host_frame`, `store_files`, `log_record`, `imported_object`, `grpc_request`, `passed_on_call`, `json_request` |
 
-- **`token` fails, by its own mistake.** It demands that a sealed token opens as it was. Since 8c36e409, opening drops an enclosed token unless the client asks for it with `shown.`.
-  The branch `kept/sweep-checks` demands both of those, and the figure above is for that version. Nobody else has read that change.
+- **`token` failed, by its own mistake.** It demanded that a sealed token opens as it was. Since 8c36e409, opening drops an enclosed token unless the client asks for it with `shown.`.
+  It now demands both of those, and the figure above is for that version. A second reader found it as strict.
 - Three targets reported a timeout in the second run, because they had been paused for 311 s. Each of those inputs takes under 30 ms.
 
 ## What clients sent and got, on `6152f31e`
@@ -118,7 +118,7 @@ The audit was stopped after 39 profiles to make room for CI. Four that were unde
 
 ### Odd requests against the last changes
 
-On real processes. The scripts are on the branch `kept/record-probes`. The control is a build from before these changes.
+On real processes. The scripts are in commit `b5e6ee77`. The control is a build from before these changes.
 
 | Change | What was tried | Result | Control |
 |---|---|---|---|
@@ -165,3 +165,7 @@ With the first run's builds, the property tests of `transport` passed 200 runs, 
 The other scenarios, the end-to-end tests and the other cases of overload ran only within CI.
 
 **The lattice's long searches.** On `5b1e9b8f`, 100,000 histories passed in `rounds::` and in `sums::`. `anything::format_6` was stopped after 25 minutes without a result, and the other searches did not begin.
+
+## A CI run that only a fresh clone failed
+
+`scripts/build-old-format 5` had stopped working: Cargo cannot merge 3192f28e's `.cargo/config.toml` with this checkout's, above it. Our runs missed that, since they were given the old builds to save time. It is fixed in `20a18e74`, and the runs above built everything.

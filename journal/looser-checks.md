@@ -252,3 +252,5 @@ By another reader who wrote none of these. The verdicts come from reading alone.
 | The readings in 4ac6fb1b, and the known issues of 8bb7ef7a | They change no check. The two weaker promises above are taken back, and listed as bugs |
 | A retired edit beside a note of loss (fec602fd) | No wrong answer found. The list's record says yes only for its latest eight origins, which it knows exactly, and never by its filter. The list's vector said the same before the retirement. It changes no stored byte |
 | The clocks' vote beside a late mesh (a10dcc10) | No wrong answer found, and no test is looser. A vote now lapses in fewer cases than after df2955c6, and in more than before it. If both of a machine's clocks leap alike, that bug remains, as its entry says. No fresh seed has run on this change |
+| Four cases make one add before they put off checkpoints (c3f789b7) | As strict. The add is to a list that no check reads, and makes the set-up do what it claimed |
+| The fuzzer `token` | As strict. It demands the same token without its enclosure, and the enclosure under `shown.` |

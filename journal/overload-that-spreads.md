@@ -22,7 +22,7 @@ They overloaded the next node, whose own clients then left too, partly for the f
 
 Runs were too noisy to compare rules. So we used a fluid model of five nodes and five regions' clients, with the peak's shares, the workers' rule for shedding, and 200 ms of delay.
 In it 45% of the work is done at every replica, and a call costs a quarter more away from home. A *guest* is a call whose own node was too busy for it. Load is a share of what five evenly loaded nodes carry, and west is full at about 0.8.
-The model is on the branch `kept/shed-model`.
+The model is in commit `7941a18f`.
 
 | Failed calls; calls served away from home, % | Load 0.82 | 0.9 | 1.1 | 0.75, and north at 45% of its speed |
 |---|---|---|---|---|

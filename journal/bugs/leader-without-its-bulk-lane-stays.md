@@ -9,4 +9,4 @@ Followers [give up a leader that loses frames](leader-that-loses-most-frames-sta
 
 **Left.** No fix was tried. A leader could step down when its own fetches have made no progress for seconds. A real network seldom harms one lane alone, and the seed's limits were tiny, so that even a short list took pages.
 
-**Test.** None in CI. The branch `kept/sweep-checks` has the story `known_issue_a_leader_that_cannot_fetch_pages_is_replaced`. It drops all of the bulk and live lanes to the leader, and passes if the bulk lane is left alone.
+**Test.** `known_issue_a_leader_that_cannot_fetch_pages_is_replaced`. It drops all of the bulk and live lanes to the leader, and passes if the bulk lane is left alone.
