@@ -24,6 +24,8 @@ const MAX_ELDERS: usize = 64;
 
 /// Of a long item's edits, one in so many says what its replica had, if it is an add.
 const WITNESS_SHARE: u64 = 16;
+/// A vector of more origins is given that much more seldom, or each edit would cost more with every restart.
+const WITNESS_ORIGINS: usize = 64;
 
 impl Items {
     /// One of these new rows, if any, and a binding for it that has all that this replica has. An add takes nothing by that.
@@ -34,9 +36,10 @@ impl Items {
         item: &[u8],
         rows: &[Row],
     ) -> Option<(usize, NewBinding)> {
+        let share = || WITNESS_SHARE * (1 + self.seen.merged.iter().len() / WITNESS_ORIGINS) as u64;
         let is_due = self.piles.has_long()
             && terms.submission.is_of_format_6
-            && terms.id.0 % WITNESS_SHARE < rows.len() as u64
+            && terms.id.0 % share() < rows.len() as u64
             && self.piles.get(self.context(), item).long.is_some();
         let at = rows.iter().position(|row| is_due && row.kind == Kind::Add && row.binding.is_empty())?;
         let had = self.seen.merged.iter().filter(Dot::is_edit);
