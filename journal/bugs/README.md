@@ -33,6 +33,7 @@ Each says what is left, and whether a fix for that has been tried.
 - [A view lacked its session's add under a queued decrease](view-lacked-its-sessions-add.md)
 - [A removal at a refilling node put its item's later edits in doubt](removal-at-a-refilling-node-doubted-later-edits.md)
 - [A leader whose links were nearly blocked was not replaced](nearly-blocked-leader-stays.md)
+- [A leader that could not fetch edits was not replaced](leader-without-its-bulk-lane-stays.md)
 - [A session was called lost, since a note of loss spanned its retired edits](note-of-loss-spanned-retired-edits.md)
 - [Imported ids from fast devices barred new ones](imported-ids-from-ahead-barred-new-ones.md)
 - [A flapping relay outranked a link that had recovered](flapping-relay-outranked-a-sound-link.md)

@@ -156,6 +156,23 @@ fn known_issue_a_leader_whose_lanes_are_nearly_blocked_is_replaced() {
     }
 }
 
+/// West leads, and the edits that it lacks travel in pages. See journal/bugs/leader-without-its-bulk-lane-stays.md.
+#[test]
+#[should_panic(expected = "but it was: unknown")]
+fn known_issue_a_leader_that_cannot_fetch_pages_is_replaced() {
+    let edits = String::from_iter((0..60).map(|number| format!("ann@east add item{number} 1 -> ok\n")));
+    tell(&format!(
+        "
+        with tiny limits
+        drop live east central north south from west
+        drop bulk east central north south from west
+        {edits}
+        wait 12000
+        ann@east claim item59 session brief  -> won 1, without the list
+    "
+    ));
+}
+
 /// East's link to the leader is sound again, but still marked. Its only relay flaps.
 #[test]
 #[should_panic(expected = "but it was: unknown")]
