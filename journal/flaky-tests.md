@@ -72,6 +72,14 @@ The first one still came at a random moment of 30 s, and now and then saved the 
 With a checkpoint forced just before the kill, `admin-13`, `operators-23`, `operators-26` and `operators-28` all fail. They now make one edit first, as `operators-21` does. No check or limit of theirs has changed.
 `imports-02` and `operators-25` pass either way, so they are left alone, though such a run shows less. `operators-22` also calls it before any edit, and was not tried.
 
+## A disk that filled too soon
+
+2027-01-10. `disks-16` failed once in a full run. It restarts all five nodes and then fills one disk, and two others were still rejoining four minutes later.
+That is [the stated wait for `vouch`](../docs/recovery.md#when-a-restarted-node-cannot-rejoin), and not what the case is about.
+The cause is read from the status, and **was not reproduced**: in 224 shortened runs a node was still rejoining at that point in 20, and all of them recovered. So did ten in which the disk filled at once.
+
+The case now waits until all have rejoined, and a second reader found it as strict. It passed 12 runs, and 173 shortened ones. It was not run again without the fixes that it guards.
+
 ## What may still fail by chance
 
 2027-01-10. Each open bug was held against the tests that CI runs on real processes, mostly by reading. [One that `hot-list` could meet](bugs/blurred-token-at-a-lagging-replica.md) is fixed.

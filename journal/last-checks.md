@@ -141,12 +141,13 @@ It came once in 180,000 edits of these mixes, and is far less likely in CI's.
 
 ## The last runs of CI
 
-Both were `.ci/run` in a fresh clone, beside other work. **No run has passed whole.** The second had the last change to the store, and its one failure was mended afterwards.
+Each was `.ci/run` in a fresh clone, the first two beside other work. **No run has passed whole.** The last two had the last change to the store. Each failed one case, which was mended afterwards.
 
 | Code | Result |
 |---|---|
 | `6152f31e` | Two cases failed: `receipts-01`, by [a fix that went too far](bugs/monotonic-leap-barred-new-ids.md), and `catch-up-02`, by [adds that grew with restarts](bugs/adds-carried-every-origin.md). All else passed, but the run was stopped before its calm phase |
 | With both fixes, as in `5765aabd` | All passed in 27 minutes but `admin-13`, [whose set-up was wrong](flaky-tests.md#a-checkpoint-that-was-not-put-off) |
+| `c513b56e` | All passed in 26 minutes but `disks-16`, [whose set-up had a race](flaky-tests.md#a-disk-that-filled-too-soon) |
 
 These were repeated with the second run's builds, and none failed.
 
@@ -169,3 +170,8 @@ The other scenarios, the end-to-end tests and the other cases of overload ran on
 ## A CI run that only a fresh clone failed
 
 `scripts/build-old-format 5` had stopped working: Cargo cannot merge 3192f28e's `.cargo/config.toml` with this checkout's, above it. Our runs missed that, since they were given the old builds to save time. It is fixed in `20a18e74`, and the runs above built everything.
+
+## On the last code
+
+With the builds of `c513b56e`, `tests/upgrade/prove` passed with `KILLS=1`. Of 7,000 fresh seeds from 430000000, two failed, and **neither was traced**.
+In 430002843 a node did not rejoin beside three that count, and in 430001328 idle replicas kept talking. Neither message is of a loss or a wrong answer.
