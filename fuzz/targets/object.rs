@@ -51,6 +51,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     old_ids_before: 0,
                     is_unverified: false,
                     is_of_format_6: origin.0 % 2 == 0,
+                    is_of_format_7: origin.0 % 4 == 0,
                 };
                 if object.prepare(&submission, &mut change).is_ok() {
                     let _ = object.apply(dot, &seen, &change);

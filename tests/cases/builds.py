@@ -18,6 +18,7 @@ def migrate(): return built("TRELLIS_MIGRATE", f"{RELEASE}/trellis-migrate", "ca
 def format_3(): return built("FORMAT_3_TRELLIS", f"{os.path.dirname(RELEASE)}/format-3/trellis", "scripts/build-format-3")
 def format_4(): return built("FORMAT_4_TRELLIS", f"{os.path.dirname(RELEASE)}/format-4/trellis", "scripts/build-old-format 4")
 def format_5(): return built("FORMAT_5_TRELLIS", f"{os.path.dirname(RELEASE)}/format-5/trellis", "scripts/build-old-format 5")
+def format_6(): return built("FORMAT_6_TRELLIS", f"{os.path.dirname(RELEASE)}/format-6/trellis", "scripts/build-old-format 6")
 
 
 def rust_driver():

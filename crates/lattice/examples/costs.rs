@@ -52,6 +52,7 @@ fn accept(list: &mut AnyObject, origin: u64, request: &EditRequest) -> Change {
         hidden: &Default::default(),
         unsalvaged: &[],
         is_of_format_6: true,
+        is_of_format_7: true,
         lacks_object: false,
         unix_millis: 0,
         old_ids_before: 0,

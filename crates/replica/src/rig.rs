@@ -128,6 +128,7 @@ pub fn change_that_adds(item: &str) -> Vec<u8> {
         hidden: &Default::default(),
         unsalvaged: &[],
         is_of_format_6: false,
+        is_of_format_7: false,
         lacks_object: false,
         unix_millis: 0,
         old_ids_before: 0,

@@ -64,6 +64,8 @@ pub enum Feature {
     Sales,
     /// Half the edits of lists ask for two copies, and the disk of one copy may be emptied as an answer leaves.
     Copies,
+    /// As `UpgradeFrom5`, which outranks it, but the cluster begins in format 6.
+    UpgradeFrom6,
 }
 
 impl Feature {
@@ -107,6 +109,7 @@ impl Feature {
             // It holds answers back, which would give the seeds that once found a bug another run. CI has a sweep with
             // `--with copies`. Use that after a change to when a replica shows an edit. See journal/two-copies.md.
             Self::Copies => 0.0,
+            Self::UpgradeFrom6 => 0.1,
         }
     }
 
@@ -122,7 +125,8 @@ impl Feature {
                 | Self::OddRequests
                 | Self::UpgradeFrom5
                 | Self::Sales
-                | Self::Copies => &mut aside,
+                | Self::Copies
+                | Self::UpgradeFrom6 => &mut aside,
                 _ => &mut *dice,
             };
             (dice.fraction() < feature.share()) | forced.contains(feature)

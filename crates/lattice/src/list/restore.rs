@@ -273,6 +273,7 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
             hidden: &Default::default(),
             unsalvaged: &[],
             is_of_format_6: false,
+            is_of_format_7: false,
             lacks_object: false,
             unix_millis: 0,
             old_ids_before: 0,

@@ -195,6 +195,7 @@ impl Replica {
             old_ids_before,
             is_unverified,
             is_of_format_6: self.is_of_format_6,
+            is_of_format_7: false,
         };
         let accepted = self.object.prepare(&submission, &mut change)?;
         let dot = Dot { origin: self.origin, number: self.have.get(self.origin) + 2 };

@@ -115,6 +115,9 @@ impl fmt::Debug for Entry {
         if flags.is_of_format_6 {
             entry.field("is_of_format_6", &true);
         }
+        if flags.is_of_format_7 {
+            entry.field("is_of_format_7", &true);
+        }
         entry.field("cut", cut).field("retires", retires).field("expires_at", expires_at);
         entry.field("operations", operations).finish()
     }
@@ -132,6 +135,8 @@ pub struct Flags {
     pub needs_its_edits: bool,
     /// Every replica runs a build that knows the rules of format 6, and takes this entry by them.
     pub is_of_format_6: bool,
+    /// The same for format 7.
+    pub is_of_format_7: bool,
 }
 
 impl TryFrom<u8> for Flags {
@@ -143,6 +148,7 @@ impl TryFrom<u8> for Flags {
             mends: bits & 2 != 0,
             needs_its_edits: bits & 4 != 0,
             is_of_format_6: bits & 8 != 0,
+            is_of_format_7: bits & 16 != 0,
         };
         (u8::from(flags) == bits).then_some(flags).ok_or(Malformed)
     }
@@ -154,6 +160,7 @@ impl From<Flags> for u8 {
             | Self::from(flags.mends) << 1
             | Self::from(flags.needs_its_edits) << 2
             | Self::from(flags.is_of_format_6) << 3
+            | Self::from(flags.is_of_format_7) << 4
     }
 }
 
@@ -267,6 +274,9 @@ impl Entry {
         let has_mended = self.flags.mends && object.mend(self.turn);
         if self.flags.is_of_format_6 {
             object.use_format_6();
+        }
+        if self.flags.is_of_format_7 {
+            object.use_format_7();
         }
         let cut = self.cut.as_ref().filter(|_| is_agreed);
         cut.inspect(|cut| object.collect(self.turn, cut));

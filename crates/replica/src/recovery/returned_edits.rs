@@ -59,6 +59,7 @@ mod tests {
             hidden: &Default::default(),
             unsalvaged: &[],
             is_of_format_6: false,
+            is_of_format_7: false,
             lacks_object: false,
             unix_millis: 0,
             old_ids_before: 0,

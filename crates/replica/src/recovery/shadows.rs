@@ -176,6 +176,7 @@ mod tests {
             hidden: &Seen::NONE,
             unsalvaged: &[],
             is_of_format_6: true,
+            is_of_format_7: true,
             lacks_object: false,
             unix_millis: 0,
             old_ids_before: 0,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_format::FORMAT_6;
+use trellis_format::{FORMAT_6, FORMAT_7};
 use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Span, Submission, id_of_change};
 use trellis_mesh::Lane;
 
@@ -174,6 +174,7 @@ impl<O: Object> Visit<'_, O> {
             hidden,
             unsalvaged: &unsalvaged,
             is_of_format_6: self.cx.format() >= FORMAT_6,
+            is_of_format_7: self.cx.format() >= FORMAT_7,
             lacks_object,
             unix_millis: now / 1000,
             old_ids_before: self.old_ids_before(now),

@@ -206,7 +206,7 @@ fn a_skipped_edit_goes_with_whatever_had_seen_it_and_with_nothing_else() {
 /// East lists the tea from an old disk. Its real disk answers the fetch, and has a retirement in place of the tea.
 #[test]
 fn a_checkout_does_not_miss_an_edit_that_was_listed_by_another_disk_than_has_answered() {
-    for format in [5, 6] {
+    for format in [5, 6, 7] {
         tell(&format!(
             "
             with format {format}

@@ -18,7 +18,7 @@ impl Items {
 
     /// Says whether any row has changed.
     pub fn mend(&mut self, turn: u64) -> bool {
-        (self.turn, self.is_in_format_6) = (turn.try_into().ok(), false);
+        (self.turn, self.is_in_format_6, self.is_in_format_7) = (turn.try_into().ok(), false, false);
         if !self.needs_mending {
             return false;
         }
