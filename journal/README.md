@@ -120,6 +120,7 @@ These twelve, in this order, explain most of the design.
 | [neighbours](neighbours.md) | Strangers in sum, a bound on disk, room for the hot list, and why jammed links failed edits |
 | **Around it** | |
 | [returning-clients](returning-clients.md) | Going back to a restarted node by degrees |
+| [place-and-sight-at-the-call](place-and-sight-at-the-call.md) | An edit's place and sight are those of its call, and a rescue works on a copy of the tokens |
 | [sealed-edits-in-libraries](sealed-edits-in-libraries.md) | One rule for every copy of an edit, the order of concurrent ones, resending, and keeping to one cluster |
 | [many-calls-from-one-process](many-calls-from-one-process.md) | Gathering calls over HTTP, one logic for blocking and asyncio Python, and leaving a dead node |
 | [outboxes](outboxes.md) | Queuing edits on a device, showing each once, and sharing the queue between tabs |

@@ -4,6 +4,7 @@ The suite writes an order as a line of JSON. The process starts on it at once, b
 that has the order's `tag`, the Unix times `sent_us` and `answered_us` around the library's call, and its result:
 `"answer": …`, or `"refused": code`, or `"unknown": id` with `last` and `token`. Answers have the shapes of the HTTP
 API, without tokens. An order may name a `session`, so that one process can have several.
+The calls of orders that say `in_turn` begin in the order of their lines, and are reported in the order of their ends.
 
     open      kind, name, token, perhaps copies. With nodes (nearest first; if only one, no other may be used) it makes a new client,
               from deadline, perhaps patience (or is_patient) and is_lazy (no node need be in reach), and for a secured

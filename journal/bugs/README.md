@@ -70,6 +70,11 @@ Each says what is left, and whether a fix for that has been tried.
 
 Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone), and name code and tests that went with those.
 
+- [Sending a text unordered the calls before it, and in Rust let a Refused call count](text-unordered-the-calls-before-it.md)
+- [A call that failed at a join left the order, and its repeat took later adds](call-that-failed-at-a-join-left-no-trace.md)
+- [A claim made a session forget an edit that had no answer](claim-made-a-session-forget-an-edit.md)
+- [A removal that waited for an earlier call took adds that came after its own call](waiting-removal-took-later-adds.md)
+- [A read or an add beside a rescue left the session unable to read](calls-beside-a-rescue-stranded-the-session.md)
 - [A void remove leaves the fields that it had seen](void-remove-leaves-fields.md)
 - [A second checkout during a heal loses a part of a decrease](partly-displaced-decrease-was-spent.md)
 - [The repeat of a call that timed out behind the outbox missed the queued edit](waiting-call-missed-the-queued-edit.md)

@@ -1,6 +1,6 @@
 # Concurrent rescues left a session unable to call
 
-**Open.** No answer was wrong.
+Status: fixed. No answer was wrong. A model testing the libraries later reproduced it in all three.
 
 ## What happened
 
@@ -14,10 +14,18 @@ Their list's leader was killed for ten seconds. One of the six sessions that had
 - Those attempts carried tokens of 34 to 42 KB, and each answer brought another of up to 2 KB.
 - From 13 s after the kill, the history has no attempt of that session. It does not record joins of tokens.
 
-## The likely cause
+## The cause
 
-This is from reading the code, and has not been reproduced. `operation.rs` lets every stranded call run `resend`, and nothing makes them share one.
+`operation.rs` let every stranded call run `resend`, and nothing makes them share one.
 With over 32 tokens, `Past::to_send` must join them before any call. It does that in pieces of 256 KiB, one after another, and drops its progress when the call's deadline comes.
 If megabytes of tokens take longer than that, every later call begins anew and fails alike.
 
-The remedy would be one rescue at a time for a session, and a join that keeps each piece's result. The Python and TypeScript libraries were not examined.
+Python and TypeScript needed no concurrent claims for it: one rescue of 8,000 edits left 3 MB of tokens.
+
+## The fix
+
+A session runs [one rescue at a time](../place-and-sight-at-the-call.md), and never holds its tokens. The rescue joins them itself, eight pieces at a time. That join and the session's own keep each piece's result.
+
+## The test
+
+`sessions-07`.

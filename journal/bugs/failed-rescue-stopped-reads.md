@@ -20,4 +20,4 @@ The session keeps the earlier tokens until a request with the new ones is answer
 
 ## Cost
 
-An edit that is made and answered during the failing call ties the session to the new tokens.
+An edit that was made and answered during the failing call tied the session to the new tokens. So [the undoing is gone](calls-beside-a-rescue-stranded-the-session.md): the session takes no token until the call is answered.

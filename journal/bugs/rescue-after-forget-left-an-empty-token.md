@@ -10,7 +10,7 @@ The first guess was a token of format 6 that a node wrote and could not read, si
 
 **Fix.** With no tokens to go back to, the session keeps those that it has.
 
-**Test.** `clients/typescript/test/tokens.mjs`. The history does not record tokens, so the cause was found by reading, and the test shows that it is one.
+**Test.** A unit test showed that this is a cause. It went with the code, since a session [no longer goes back](calls-beside-a-rescue-stranded-the-session.md) to earlier tokens.
 
 **Found beside it.** With eight such runs at once on four busy cores, three had a `stale_token` that a library would have cured, had it not come after the call's deadline.
 A caller who gave no id is promised never to see that code, so all three libraries now say `no_replica` there. Only Python's has a test of its own, in `test_retry.py`.

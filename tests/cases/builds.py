@@ -25,6 +25,10 @@ def rust_driver():
     return built("RUST_DRIVER", f"{RELEASE}/examples/conformance_driver", "cargo build --release --locked -p trellis-client --example conformance_driver")
 
 
+def gateway():
+    return built("GATEWAY", f"{RELEASE}/examples/conformance_gateway", "cargo build --release --locked -p trellis-client --example conformance_gateway")
+
+
 def typescript():
     folder = f"{ROOT}/clients/typescript"
     return built("TYPESCRIPT_CLIENT", f"{folder}/dist/index.js", "(test -d node_modules || npm ci --no-audit --no-fund --loglevel=error) && npx tsc", folder)

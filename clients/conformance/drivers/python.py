@@ -1,6 +1,7 @@
 """Puts the Python client under the conformance suite. `../driver.py` describes the orders."""
 
 import dataclasses
+import inspect
 import json
 import os
 import sys
@@ -10,7 +11,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from trellis_client import Client, Refused, SqliteStore, Unknown
+from trellis_client import Client, Refused, SqliteStore, Unknown, background
 
 clients, subjects, watches, outboxes = {}, {}, {}, {}
 printing = threading.Lock()
@@ -84,22 +85,46 @@ def in_a_child(number, order):
 def result_of(number, order):
     try:
         return {"answer": perform(number, order)}
-    except Refused as error:
+    except Exception as error:
+        return failure(error)
+
+
+def failure(error):
+    if isinstance(error, Refused):
         return {"refused": error.code}
-    except Unknown as error:
+    if isinstance(error, Unknown):
         return {"unknown": error.id, "last": error.last, "token": error.token}
-    except Exception:
-        traceback.print_exc()
-        os._exit(1)
+    traceback.print_exc()
+    os._exit(1)
+
+
+def report(order, sent_us, result):
+    line = {"tag": order.get("tag"), "sent_us": sent_us, "answered_us": time.time_ns() // 1000 + 1, **result}
+    with printing:
+        print(json.dumps(line, default=plain), flush=True)
 
 
 def obey(order):
-    sent_us = time.time_ns() // 1000
-    result = result_of(order.get("session"), order)
-    report = {"tag": order.get("tag"), "sent_us": sent_us, "answered_us": time.time_ns() // 1000 + 1, **result}
-    with printing:
-        print(json.dumps(report, default=plain), flush=True)
+    report(order, time.time_ns() // 1000, result_of(order.get("session"), order))
 
 
-for line in sys.stdin:
-    threading.Thread(target=obey, args=(json.loads(line),), daemon=True).start()
+async def obey_in_turn(order):
+    """On the library's own loop, since threads would race."""
+    sent_us, session = time.time_ns() // 1000, subjects[order["session"]]._twin
+    try:
+        if order["op"] == "next":
+            watch = watches.pop(session, None) or session.watch()
+            answer, watches[session] = await anext(watch), watch
+        else:
+            answer = session.token if order["op"] == "token" else getattr(session, order["op"])(*order["args"], **order["options"])
+        result = {"answer": await answer if inspect.isawaitable(answer) else answer}
+    except Exception as error:
+        result = failure(error)
+    report(order, sent_us, result)
+
+
+for each in map(json.loads, sys.stdin):
+    if each.get("in_turn"):
+        background.start(obey_in_turn(each))
+    else:
+        threading.Thread(target=obey, args=(each,), daemon=True).start()

@@ -34,7 +34,7 @@ export class Awaited {
     const whole = this.withIds(edit);
     // An increase takes nothing, so it is not refused. It may then be concurrent with the queued decrease.
     if (takes(whole) === "nothing") return { ...whole, after: whole.after?.filter((id) => id !== QUEUED) };
-    if (lacksIds(whole)) throw new Failed("stale_token", "this edit had waited for an outbox that this client does not have open; read the list, and decide again");
+    if (lacksIds(whole)) throw new Failed("stale_token", "this client cannot tell which edits this one had waited for; read the list, and decide again");
     return whole;
   }
 }

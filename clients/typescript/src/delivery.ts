@@ -84,6 +84,7 @@ export class Delivery {
     const end = await this.cluster.sendEdit(aside, this.path, "behind").catch(asFailure);
     if (end instanceof Failed) return end;
     call.node = aside.node;
+    past.log.noteRepeat(aside.id, end.token);
     // In a rescue, its token would need what is out of reach.
     if (call.edit.answered || entry.isRefused || past.log.answerTo(aside.id)) return undefined;
     const token = past.knownQueued.has(aside.id) ? needsOf(end.token) : end.token;

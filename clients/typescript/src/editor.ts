@@ -1,12 +1,13 @@
 // A session's edits, each from the call to its answer.
 
-import { lacksIds } from "./awaited.js";
+import { QUEUED, lacksIds } from "./awaited.js";
 import { pack, unpack } from "./carried.js";
 import { Delivery, asFailure, isNeverTaken, startsAfresh } from "./delivery.js";
 import { undoesADecrease } from "./effects.js";
 import { Failed, type Code } from "./errors.js";
-import { editOf, joined, maybeOf, needsOf, withoutMaybe } from "./parts.js";
+import { editOf, joined, maybeOf, needsOf, sightOf, withoutMaybe } from "./parts.js";
 import { NOTHING_SENT, type Carried, type Past } from "./past.js";
+import type { Limit } from "./replays.js";
 import type { Call, Cluster, EditCall } from "./retry.js";
 import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
 import type { Entry } from "./unanswered.js";
@@ -48,7 +49,7 @@ export class Editor {
       this.#takeOverEarlier(first);
     } else {
       this.#seeRepeats(unbound, isGiven);
-      const limited = isGiven && this.#tokenOfReplay(unbound, this.past.token);
+      const limited = this.#tokenWithin(this.#limitOfReplay(unbound, isGiven), unbound, this.past.token);
       [bound, knew] = [limitedToSeen(this.#bound(unbound, limited || this.past.token, place, calls)), limited ? 0 : log.answers];
     }
     const [edit, awaited] = [this.#toStore(bound), this.#withEarlier(calls)];
@@ -83,6 +84,10 @@ export class Editor {
     if (isSealed) [call.edit, call.isSealed, call.isBound] = [this.#unpack(call.edit), true, true];
     call.place = log.unanswered.nextPlace();
     underWay.add(call);
+    if (!isSealed && takes(call.edit) !== "nothing" && (call.isGiven || call.edit.only_seen)) {
+      this.#seeRepeats(call.edit, call.isGiven);
+      call.start = this.past.start();
+    }
     const ahead = isSealed ? [] : backlog.aheadOf(call.edit);
     const queued = backlog.waitFor(ahead, call.edit, call.until);
     const earlier = queued ? this.#noteStart(call) : [];
@@ -92,7 +97,7 @@ export class Editor {
         if (late) {
           // It ends in Unknown, and its repeat must not take what the session sees later.
           if (call.isGiven && !this.#firstCopy(call.edit)) {
-            const token = this.#tokenOfReplay(call.edit, call.own) || call.own;
+            const token = this.#tokenWithin(this.#limitOfReplay(call.edit, true), call.edit, call.own) || call.own;
             const bound = this.#bound(call.edit, token, call.place, earlier.filter(({ id }) => log.answerTo(id)));
             this.cluster.firstCopies.remember(this.cluster.awaited.remember(bound, ahead));
           }
@@ -108,7 +113,9 @@ export class Editor {
         }
         await this.#send(call, isSealed || this.#recall(call));
       } catch (failure) {
-        if (call.isNamed && !log.get(call.id)) this.#keepForLater(call);
+        const isVoid = failure instanceof Failed && (failure.code === "id_reused" || failure.code === "session_lost");
+        const isOpen = call.isGiven && !call.hasLeft && !call.isQueued && !isVoid && isValid(call.edit);
+        if ((call.isNamed || isOpen) && !log.get(call.id)) this.#keepForLater(call);
         if (!isSealed && log.unanswered.get(call.id)) log.unanswered.unstored.add(call.id);
         throw failure;
       } finally {
@@ -133,22 +140,24 @@ export class Editor {
     call.own = past.token;
     if (!isSealed) for (const entry of past.log.unanswered.before(call.edit, call.place).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
     if (!isSealed) this.#seeRepeats(call.edit, call.isGiven);
-    const older = call.isGiven && !isSealed ? this.#olderOwn(call.edit) : [];
+    const older = isSealed ? [] : this.#olderOwn(this.#limit(call), call.edit);
     const joinedOlder = older.length > 0 ? await Promise.all(older.map((tokens) => this.join(tokens, call.until))) : [];
     let knew = isSealed ? 0 : past.log.answers;
-    [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
+    [call.hasSeen, call.own] = [!isSealed && (call.start ?? past).hasSeen, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
       call.handover = isSealed ? toText(this.#toStore(call.edit)) : "";
       throw failure;
     });
     call.own = carried.token;
-    const limited = call.isGiven && !isSealed && this.#tokenOfReplay(call.edit, call.own, joinedOlder);
-    if (limited) [call.own, call.hasSeen] = [withoutMaybe(limited), false];
-    const seesLess = call.isQueued || !!limited;
-    if (seesLess) knew = 0;
+    const limit = isSealed ? undefined : this.#limit(call);
+    const limited = this.#tokenWithin(limit, call.edit, call.own, joinedOlder);
+    if (limited) call.own = withoutMaybe(limited);
+    if (call.isQueued || (limit && !limit.since)) [knew, call.hasSeen] = [0, false];
+    const seesLess = call.isQueued || !!limit;
     const isForeign = isSealed && !call.isQueued && past.log.noteIfForeign(call.edit, call.own);
     if (!isSealed) [call.edit, call.isBound] = [this.#bound(call.edit, limited || call.own, call.place), true];
     const firstToken = call.edit.token;
+    call.hasLeft = true;
     // An answer stands only for the tokens that its request carried.
     const sent = !isSealed || firstToken === call.own ? carried.sent : NOTHING_SENT;
     const { token, copies }: { token: string; copies?: number } = await new Delivery(this.cluster, this.path, past, call).run().catch((failure: unknown) => {
@@ -159,7 +168,10 @@ export class Editor {
       throw failure;
     });
     call.copiesMade = copies;
-    if (call.edit.token !== firstToken) past.replays.noteAnswer(token, false);
+    if (call.edit.token !== firstToken) {
+      past.replays.noteAnswer(token, false);
+      past.showings += 1;
+    }
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);
     this.cluster.firstCopies.noteAnswer(edit);
@@ -170,19 +182,30 @@ export class Editor {
     if (takes(edit) !== "nothing") this.past.seeRepeats(this.past.replays.repeatsBefore(isGiven ? edit.id : "", this.cluster.clock));
   }
 
-  /** The token for an edit under the caller's id, if that may be a replay. */
-  #tokenOfReplay(edit: Sealed, latest: string, older: readonly string[] = []): string {
-    const limit = takes(edit) !== "nothing" && this.past.replays.limit(edit.id, this.cluster.clock);
-    if (!limit) return "";
-    const own = this.past.log.answersAbout(edit);
-    const sure = [limit.sight, needsOf(latest), ...older, ...own.slice(-MAX_OWN_SEEN).map(editOf)];
-    return joined([...sure, limit.isUnclear || own.length > MAX_OWN_SEEN ? maybeOf(latest) : ""]);
+  #limitOfReplay(edit: Sealed, isGiven: boolean): Limit | undefined {
+    return isGiven && takes(edit) !== "nothing" ? this.past.replays.limit(edit.id, this.cluster.clock) : undefined;
   }
 
-  /** Tokens for the session's own edits that a replay has no room for, in parts for a node to join. */
-  #olderOwn(edit: Sealed): string[] {
-    if (takes(edit) === "nothing" || !this.past.replays.limit(edit.id, this.cluster.clock)) return [];
-    const [older, parts] = [this.past.log.answersAbout(edit).slice(0, -MAX_OWN_SEEN).map(editOf), [] as string[]];
+  /** What a call may take, if its session has seen more by now. */
+  #limit({ edit, isGiven, start }: EditCall): Limit | undefined {
+    const limit = this.#limitOfReplay(edit, isGiven);
+    if (limit || !start || start.showings === this.past.showings) return limit;
+    return { sight: sightOf(start.token), isUnclear: this.past.log.forgottenUntil > start.answers, since: start.answers };
+  }
+
+  /** It needs all that the session does, and has seen just the limit and the session's own edits. */
+  #tokenWithin(limit: Limit | undefined, edit: Sealed, latest: string, older: readonly string[] = []): string {
+    if (!limit) return "";
+    const own = this.past.log.answersAbout(edit, limit.since);
+    const sure = [limit.sight, needsOf(latest), ...older, ...own.slice(-MAX_OWN_SEEN).map(editOf)];
+    const lacksOwn = own.length > MAX_OWN_SEEN && !(older.length > 0 && limit.since);
+    return joined([...sure, limit.isUnclear || lacksOwn ? maybeOf(latest) : ""]);
+  }
+
+  /** Tokens for the session's own edits that such a token has no room for, in parts for a node to join. */
+  #olderOwn(limit: Limit | undefined, edit: Sealed): string[] {
+    if (!limit) return [];
+    const [older, parts] = [this.past.log.answersAbout(edit, limit.since).slice(0, -MAX_OWN_SEEN).map(editOf), [] as string[]];
     while (older.length > 0) parts.push(joined(older.splice(0, MAX_OWN_SEEN)));
     return parts;
   }
@@ -194,23 +217,33 @@ export class Editor {
     this.past.log.unanswered.pop(edit.id);
   }
 
-  /** For a call that has failed without a trace, though a prepared edit waits for it. */
+  /** For a call that has failed without a trace, though its caller may repeat it or a prepared edit waits for it. */
   #keepForLater(call: EditCall): void {
-    const edit = this.#sealedNow(call, [...this.past.underWay].filter(({ isNamed }) => isNamed));
+    const earlier = call.isBound ? [] : this.#withEarlier([call]).filter((it) => it !== call);
+    let edit: Sealed | undefined;
+    try {
+      edit = this.#sealedNow(call, earlier);
+    } catch (failure) {
+      asFailure(failure);
+    }
+    // No request has room for what it follows. So its repeat is refused until the caller has read the list.
+    if (!edit || !isValid(edit)) edit = this.#toStore({ ...call.edit, token: "", after: [QUEUED] });
+    for (const it of earlier) it.isNamed = true;
     if (call.isGiven && call.isBound && !call.isQueued) this.past.log.noteIfForeign(edit, call.own);
     this.#adopt(edit, 0, call.place);
-    call.handover = toText(edit);
+    [call.own, call.handover] = [call.own || this.past.token, toText(edit)];
   }
 
   /** The copy that a call has sent, or else the one that it would send now. */
-  #sealedNow({ edit, place, isBound, isGiven, hasSeen }: EditCall, named: readonly EditCall[]): Sealed {
+  #sealedNow(call: EditCall, named: readonly EditCall[]): Sealed {
+    const { edit, place, isBound, isGiven, hasSeen, start } = call;
     if (isBound) return this.#toStore(hasSeen ? limitedToSeen(edit) : edit);
     const first = isGiven && this.#firstCopy(edit);
     if (first) return this.#toStore(first);
     this.#seeRepeats(edit, isGiven);
-    const limited = isGiven && this.#tokenOfReplay(edit, this.past.token);
-    const bound = this.#bound(edit, limited || this.past.token, place, named.filter((it) => it.place < place && mustFollow(edit, it.edit)));
-    return this.#toStore(this.past.hasSeen && !limited ? limitedToSeen(bound) : bound);
+    const [limit, { token }] = [this.#limit(call), this.past];
+    const bound = this.#bound(edit, this.#tokenWithin(limit, edit, token) || token, place, named.filter((it) => it.place < place && mustFollow(edit, it.edit)));
+    return this.#toStore((start ?? this.past).hasSeen && !(limit && !limit.since) ? limitedToSeen(bound) : bound);
   }
 
   /** These calls, and those under way that they must follow in turn. The oldest is first. */
@@ -233,7 +266,9 @@ export class Editor {
 
   #unpack(prepared: Sealed): Sealed {
     const [{ log }, { edit, calls }] = [this.past, unpack(prepared)];
-    for (const it of calls.filter(({ id }) => !log.get(id))) {
+    // A call that is under way enters the log when it ends, at its own place.
+    const underWay = new Set(calls.length > 0 ? Array.from(this.past.underWay, ({ id }) => id) : []);
+    for (const it of calls.filter(({ id }) => !log.get(id) && !underWay.has(id))) {
       if (!log.get(edit.id)) log.noteIfForeign(it);
       log.noteUnanswered({ edit: it, place: log.unanswered.nextPlace(), knew: 0, isRefused: true });
     }

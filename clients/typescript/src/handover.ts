@@ -7,7 +7,7 @@ import { Moment, type Clock } from "./clock.js";
 import { decreases } from "./effects.js";
 import type { Answered } from "./log.js";
 import { editOf, joined, needsOf, sightOf } from "./parts.js";
-import { NOTHING_SENT, type Past } from "./past.js";
+import type { Past } from "./past.js";
 import { Queue, type Entry } from "./queued.js";
 import { MAX_AFTER, isAbout, itemsOf, takes, type Change, type Sealed } from "./sealed.js";
 
@@ -70,7 +70,7 @@ export class Handover {
       this.past.log.noteResumed(needs, this.#kept);
       this.#kept = needs;
     }
-    this.past.resent(NOTHING_SENT, needs);
+    this.past.need(needs);
   }
 
   noteView(view: Queue, state: Queue): void {

@@ -5,7 +5,7 @@ import { runOf, seesNothing } from "./parts.js";
 import { isAbout, itemsOf, type Change, type Sealed } from "./sealed.js";
 import { Unanswered, type Entry } from "./unanswered.js";
 
-export const MAX_ANSWERED = 10_000;
+const MAX_ANSWERED = 10_000;
 const MAX_KEPT_TOKENS = 64;
 const MAX_AGREED = 256;
 const MAX_RUNS = 8;
@@ -26,9 +26,23 @@ export interface Answered extends Entry, Answer {
   kept: string;
 }
 
+/** How far a rescue has come. One that has run out of time goes on from here. */
+export class Copies {
+  /** The ids that `tokens` stand for, each with whether it has a new copy. */
+  readonly done = new Map<string, boolean>();
+  readonly tokens = new Set<string>();
+  /** The session's token when the last copy was made. */
+  under?: string;
+  /** A short text that stands for the session's tokens up to this mark. */
+  rescued?: { token: string; sent: number };
+}
+
 export class Log {
   answers = 1;
   wasResent = false;
+  copies = new Copies();
+  /** It still has every edit that the session has seen since this answer. */
+  forgottenUntil = 0;
   readonly unanswered = new Unanswered();
   /** In the order of their answers, until a majority is known to have them. */
   readonly #answered = new Map<string, Answered>();
@@ -42,7 +56,6 @@ export class Log {
   #kept: Answer[];
   /** Up to this answer even `#kept` has had no room, so nothing is resent until a majority has those edits. */
   #unknownUntil = 0;
-  #copies = { under: "", tokens: new Map<string, string>() };
 
   constructor(resumed: string) {
     this.#maxAgreed = resumed ? MAX_ANSWERED : MAX_AGREED;
@@ -61,9 +74,8 @@ export class Log {
   /** One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it. */
   noteAnswer({ edit, place, knew }: Entry, token: string, isAside: boolean, kept = ""): void {
     if (!isAside) knew = Math.max(knew, this.unanswered.pop(edit.id)?.knew ?? 0);
-    const first = this.#answered.get(edit.id);
-    if (first) {
-      first.runs = [...first.runs, runOf(token)].slice(-MAX_RUNS);
+    if (this.#answered.has(edit.id)) {
+      this.noteRepeat(edit.id, token);
     } else {
       const number = ++this.answers;
       this.#answered.set(edit.id, { edit, place, knew, number, token, kept, runs: [], seenAt: seesNothing(token) ? undefined : number });
@@ -72,14 +84,20 @@ export class Log {
       const oldest = this.#answered.values().next().value!;
       this.#answered.delete(oldest.edit.id);
       this.#kept = [...this.#keptSince(oldest.knew), { number: oldest.number, token: oldest.token }];
+      this.#noteForgotten(oldest);
     }
     if (this.#kept.length > MAX_KEPT_TOKENS) [this.#kept, this.#unknownUntil] = [[], this.answers];
   }
 
-  /** The tokens of the new copies so far, by id. A rescue that has run out of time goes on from these. */
-  copiesUnder(token: string): Map<string, string> {
-    if (this.#copies.under !== token) this.#copies = { under: token, tokens: new Map() };
-    return this.#copies.tokens;
+  noteRepeat(id: string, token: string): void {
+    const first = this.#answered.get(id);
+    if (first) first.runs = [...first.runs, runOf(token)].slice(-MAX_RUNS);
+  }
+
+  /** Of its answered edits. After a rescue, a prepared edit's token may still need the first copies of agreed ones. */
+  runs(wasRescued: boolean): string[] {
+    const entries = [...(wasRescued ? this.#agreed.slice(-MAX_AGREED) : []), ...this.#answered.values()];
+    return entries.flatMap((it) => [runOf(it.token), ...it.runs]).filter(Boolean);
   }
 
   /** The known edits that a node must have before this one, each after those that it names itself. */
@@ -117,6 +135,12 @@ export class Log {
     if (entry) entry.seenAt ??= ++this.answers;
   }
 
+  /** For an edit that the session has had to name, and now sees by a list's token alone. */
+  noteShown(id: string): void {
+    this.unanswered.pop(id);
+    this.forgottenUntil = ++this.answers;
+  }
+
   noteSaw(id: string, saw = 0): void {
     const entry = this.#answered.get(id);
     if (entry) entry.saw = saw;
@@ -139,8 +163,8 @@ export class Log {
     return [...this.#agreed, ...this.#answered.values()].filter((entry) => entry.seenAt && isAbout(entry.edit, items));
   }
 
-  answersAbout(edit: Sealed): string[] {
-    return this.seenAbout(edit).filter((entry) => !onlyUndoesADecrease(edit, entry.edit)).map(({ token }) => token);
+  answersAbout(edit: Sealed, since = 0): string[] {
+    return this.seenAbout(edit).filter((entry) => entry.seenAt! > since && !onlyUndoesADecrease(edit, entry.edit)).map(({ token }) => token);
   }
 
   /** The answered edits, each after those that it names, and tokens for all others that the session has made. */
@@ -151,23 +175,31 @@ export class Log {
     return { answered: ordered.flatMap(({ edit }) => this.#answered.get(edit.id) ?? []), tokens: [...tokens] };
   }
 
-  /** An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name and do not await. */
+  /**
+   * An ordered operation has seen the answers up to this number, so those edits need never be sent again.
+   * An unanswered edit that they name is still to be named: the session has not seen it, and the majority may lack it.
+   */
   noteAgreed(answers: number): void {
-    [this.#kept, this.wasResent] = [this.#keptSince(answers), false];
+    [this.#kept, this.wasResent, this.copies] = [this.#keptSince(answers), false, new Copies()];
     if (this.#unknownUntil <= answers) this.#unknownUntil = 0;
     for (const [id, entry] of this.#answered) {
       if (entry.number > answers) break;
       this.#answered.delete(id);
       this.#agreed.push(entry);
-      if (!entry.edit.await_after) for (const named of entry.edit.after ?? []) this.unanswered.pop(named);
+      if (entry.seenAt) this.unanswered.pop(id);
+      for (const named of entry.edit.after ?? []) if (this.unanswered.get(named)?.isRefused && !entry.edit.await_after) this.unanswered.pop(named);
     }
-    this.#agreed = this.#agreed.slice(-this.#maxAgreed);
+    for (const entry of this.#agreed.splice(0, this.#agreed.length - this.#maxAgreed)) this.#noteForgotten(entry);
   }
 
   clear(): void {
     this.unanswered.clear();
     this.noteAgreed(this.answers);
     this.#agreed = [];
+  }
+
+  #noteForgotten({ seenAt = 0 }: Answered): void {
+    this.forgottenUntil = Math.max(this.forgottenUntil, seenAt);
   }
 
   #keptSince(answers: number): Answer[] {

@@ -22,7 +22,9 @@ export class Order {
 
   /** The earlier calls have earlier deadlines, so the wait needs none. */
   async inTurn(edit: Sealed, send: () => Promise<void>): Promise<void> {
-    const runs = Array.from(itemsOf(edit), (item) => this.#join(item, takes(edit)));
+    // A prepared decrease may name one that is under way.
+    const kind = takes(edit) === "part" && edit.after?.length ? "all" : takes(edit);
+    const runs = Array.from(itemsOf(edit), (item) => this.#join(item, kind));
     try {
       for (const run of runs) if (run.previousEnded) await run.previousEnded;
       await send();

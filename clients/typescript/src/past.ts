@@ -7,13 +7,14 @@
 import { Backlog } from "./backlog.js";
 import { Failed } from "./errors.js";
 import { additions, decreases } from "./effects.js";
-import { Log, MAX_ANSWERED } from "./log.js";
+import { Log } from "./log.js";
 import { Order } from "./order.js";
 import { asForeign, editOf, encloses, needsNothing, needsOf, seesNothing, whole } from "./parts.js";
 import { Replays, type Repeat } from "./replays.js";
-import type { EditCall } from "./retry.js";
+import type { EditCall, Start } from "./retry.js";
 import type { Entry } from "./unanswered.js";
 import { Unshown } from "./unshown.js";
+import { settlesWithin } from "./waiting.js";
 
 export const NOTHING_SENT = 0;
 /**
@@ -27,6 +28,12 @@ const MAX_CHARACTERS_SENT = 6000;
 export const MAX_TOKENS_JOINED = 256;
 const MAX_CHARACTERS_HELD = 256 << 10;
 const MAX_WATCH_TURN_MS = 1000;
+/** A node answers within this time. */
+const MAX_TRIAL_MS = 5000;
+
+/** Whether a request may carry them as they are. */
+export const areShort = (tokens: ReadonlySet<string> | ReadonlyMap<string, number>): boolean =>
+  tokens.size <= 1 || (tokens.size <= MAX_TOKENS_SENT && [...tokens.keys()].join().length <= MAX_CHARACTERS_SENT);
 
 /** The text for a request, and the mark up to which it covers. */
 export interface Carried {
@@ -54,12 +61,17 @@ export class Past {
   listsGiven = 0;
   /** By the caller's wish. */
   timesForgotten = 0;
+  /** How often it may have come to see more than its own edits. */
+  showings = 0;
+  /** A request with an earlier mark has needed the copies that a rescue has since replaced. */
+  rescuedAt = NOTHING_SENT;
+  rescuing?: Promise<void>;
+  readonly #trials = new Set<Promise<unknown>>();
+  #lastText = { mark: NOTHING_SENT, count: 0, token: "" };
   /** In the order of the marks. */
   #marks = new Map<string, number>();
   #mark = NOTHING_SENT;
   #lastLength = 0;
-  /** The tokens that it would hold without its rescue, until an answer covers a mark beyond `at`. */
-  #unrescued?: { tokens: string[]; at: number };
   /** The answered edits that later ones must name until a list shows them, with the marks of their answers. */
   readonly #toName = new Map<string, number>();
   #joining?: Promise<Carried>;
@@ -74,6 +86,13 @@ export class Past {
 
   get token(): string {
     return [...this.#marks.keys()].join(",");
+  }
+
+  start(): Start {
+    // The calls of a burst share one text, which may be long.
+    const [mark, count] = [this.#mark, this.#marks.size];
+    if (this.#lastText.mark !== mark || this.#lastText.count !== count) this.#lastText = { mark, count, token: this.token };
+    return { token: this.#lastText.token, answers: this.log.answers, showings: this.showings, hasSeen: this.hasSeen };
   }
 
   /** Takes a token that needs nothing, in place of others of that kind. */
@@ -107,7 +126,7 @@ export class Past {
     drop(this.#marks, sent);
     if (this.#marks.size === held) return;
     this.untoldLoss = token;
-    [this.hasSeen, this.replays, this.#unrescued] = [false, new Replays(""), undefined];
+    [this.hasSeen, this.replays] = [false, new Replays("")];
     this.log.clear();
   }
 
@@ -121,9 +140,8 @@ export class Past {
 
   /** A short text that covers all the answers so far. `join` asks a node for one token in place of many. */
   async toSend(join: (many: Carried) => Promise<string>): Promise<Carried> {
-    const [needed, count] = [this.#mark, this.#marks.size];
-    const isShort = count <= 1 || (count <= MAX_TOKENS_SENT && this.token.length <= MAX_CHARACTERS_SENT);
-    if (isShort) return { token: this.token, sent: needed };
+    const needed = this.#mark;
+    if (areShort(this.#marks)) return { token: this.token, sent: needed };
     for (;;) {
       this.#joining ??= this.#joinAll(join).finally(() => (this.#joining = undefined));
       const joined = await this.#joining;
@@ -132,9 +150,10 @@ export class Past {
   }
 
   /** Takes the token of an answer that is about to be handed to the caller. */
-  async answered(sent: number, token: string, showsList: boolean, wasRetried = false): Promise<void> {
+  async answered(sent: number, token: string, showsList: boolean, wasRetried = false, isTrial = false): Promise<void> {
     if (this.#watchTurn) await this.#watchTurn.ended;
     this.#take(sent, token, showsList && !encloses(token));
+    if (isTrial && sent >= this.rescuedAt) this.rescuedAt = this.#mark;
     if (showsList) this.listsGiven += 1;
     this.replays.noteAnswer(token, showsList, wasRetried);
     this.seeRepeats(this.replays.excessRepeats);
@@ -152,7 +171,7 @@ export class Past {
     const kept = isForeign && !seesNothing(token) ? edit.token : "";
     if (mustBeNamed) this.log.noteUnanswered(entry);
     this.log.noteAnswer(entry, token, isAside || mustBeNamed, kept);
-    this.#take(isForeign ? NOTHING_SENT : sent, token, false);
+    this.#hold(isForeign ? NOTHING_SENT : sent, token);
     if (mustBeNamed) this.#toName.set(edit.id, this.#mark);
     if (isSeen || this.knownQueued.has(edit.id)) {
       this.see(editOf(token));
@@ -160,22 +179,19 @@ export class Past {
     }
   }
 
-  /** Takes tokens that only together stand for those up to `sent`. */
-  resent(sent: number, tokens: string): void {
-    for (const token of tokens.split(",")) this.#take(sent, token, false);
+  need(tokens: string): void {
+    for (const token of tokens.split(",")) this.#take(NOTHING_SENT, token, false);
   }
 
-  /** The same for the tokens of new copies, until `undoRescue`. */
-  rescued(sent: number, tokens: string): void {
-    const unrescued = this.#unrescued ?? { tokens: [...this.#marks.keys()], at: this.#mark };
-    this.#unrescued = undefined;
-    this.resent(sent, tokens);
-    this.#unrescued = unrescued;
+  /** For a call that carries a rescue's tokens. Its answer would move the session to the majority. */
+  trial<A>(call: Promise<A>): Promise<A> {
+    this.#trials.add(call);
+    return call.finally(() => this.#trials.delete(call));
   }
 
-  /** For a session that is still stranded. With the new copies it would need both sides of the cut, and could read on neither. */
-  undoRescue(sent: number): void {
-    if (this.#unrescued?.tokens.length && sent > this.#unrescued.at) this.resent(this.#mark, this.#unrescued.tokens.join(","));
+  /** A list from behind the cut must wait for these. With both, the session could read on neither side. */
+  get trials(): Promise<unknown> | undefined {
+    return this.#trials.size > 0 ? settlesWithin(MAX_TRIAL_MS, Promise.allSettled(this.#trials)) : undefined;
   }
 
   /** Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far. */
@@ -225,23 +241,30 @@ export class Past {
   }
 
   async #joinAll(join: (many: Carried) => Promise<string>): Promise<Carried> {
-    const [tokens, sent] = [[...this.#marks.keys()], this.#mark];
-    while (tokens.length > 1) tokens.push(await join({ token: tokens.splice(0, MAX_TOKENS_JOINED).join(","), sent }));
-    const [token, newer] = [tokens.join(), [...this.#marks].filter(([, mark]) => mark > sent)];
-    // It takes the place of those that it was joined from, unless they are gone by now.
-    if (newer.length < this.#marks.size) this.#marks = new Map([[token, sent], ...newer.filter(([it]) => it !== token)]);
-    return { token, sent };
+    const [held, sent] = [[...this.#marks], this.#mark];
+    while (held.length > 1) {
+      const piece = held.splice(0, MAX_TOKENS_JOINED);
+      const [token, upTo] = [await join({ token: piece.map(([it]) => it).join(), sent }), piece.at(-1)![1]];
+      held.unshift([token, upTo]);
+      // It takes the place of those that it was joined from, unless they are gone by now. The next piece may run out of time.
+      const newer = [...this.#marks].filter(([, mark]) => mark > upTo);
+      if (newer.length < this.#marks.size) this.#marks = new Map([[token, upTo], ...newer.filter(([it]) => it !== token)]);
+    }
+    return { token: held.map(([it]) => it).join(), sent };
   }
 
-  #take(sent: number, token: string, showsList: boolean): void {
-    if (this.#unrescued && sent <= this.#unrescued.at && this.#unrescued.tokens.length < MAX_ANSWERED) this.#unrescued.tokens.push(token);
-    else this.#unrescued = undefined;
+  #hold(sent: number, token: string): void {
     drop(this.#marks, sent);
     if (!this.#marks.has(token)) this.#marks.set(token, ++this.#mark);
     this.#lastLength = token.length;
+  }
+
+  #take(sent: number, token: string, showsList: boolean): void {
+    this.#hold(sent, token);
+    if (!seesNothing(token)) this.showings += 1;
     if (!showsList) return;
     this.noteList(token);
-    for (const [id, mark] of this.#toName) if (mark <= sent && this.#toName.delete(id)) this.log.unanswered.pop(id);
+    for (const [id, mark] of this.#toName) if (mark <= sent && this.#toName.delete(id)) this.log.noteShown(id);
   }
 }
 

@@ -16,11 +16,13 @@ export interface Repeat {
   at: Moment;
 }
 
-interface Limit {
+export interface Limit {
   /** What the edit had seen if it is a replay. */
   sight: string;
   /** It may as well be a new decision, which has seen more. */
   isUnclear: boolean;
+  /** The sight has the session's own edits up to this answer. */
+  since?: number;
 }
 
 /** What the session had seen before a new edit made it see the answers to repeats. */

@@ -1,16 +1,29 @@
 // The way on for a session whose edits are on the other side of a cut.
+//
+// A rescue leaves the session's tokens alone. It gives others that stand for them, and only the stranded calls carry those.
+// The session moves to the majority with such a call's answer, and otherwise stays where it was.
 
 import { Delivery, MAX_ROUNDS, asFailure } from "./delivery.js";
 import { Failed } from "./errors.js";
-import type { Answered } from "./log.js";
-import { MAYBE, joined, needsNothing, runOf, sightOf } from "./parts.js";
-import { MAX_TOKENS_JOINED, type Carried, type Past } from "./past.js";
+import { Copies, type Answered } from "./log.js";
+import { MAYBE, joined, needsNothing, sightOf } from "./parts.js";
+import { MAX_TOKENS_JOINED, areShort, type Carried, type Past } from "./past.js";
 import { ByItem, MAX_TOGETHER, copyOf, isReplaced, needed, takeIndependent, tokenOfCopy } from "./resending.js";
 import type { Call, Cluster } from "./retry.js";
 import { takes } from "./sealed.js";
+import { settlesWithin } from "./waiting.js";
 
 const SPREAD_MS = 60_000;
 const MAX_RUNS_SENT = 8;
+const MAX_JOINS_TOGETHER = 8;
+
+const reaches = ({ rescued }: Copies, mark: number): boolean => !!rescued && rescued.sent >= mark;
+
+function piecesOf(tokens: string[]): string[][] {
+  const pieces = [];
+  while (tokens.length > 0) pieces.push(tokens.splice(0, MAX_TOKENS_JOINED));
+  return pieces;
+}
 
 export class Rescue {
   constructor(
@@ -22,65 +35,93 @@ export class Rescue {
     readonly join: (tokens: string, until: number) => Promise<string>,
   ) {}
 
-  /** Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token. */
-  async run(): Promise<boolean> {
-    for (let round = 1; ; round++) {
+  /**
+   * Sends the session's edits to the node that has said `session_unreachable`, unless another call has just done so.
+   * What it gives stands for the session's tokens, at least up to the mark `needed`.
+   */
+  async run(needed: number): Promise<Copies | undefined> {
+    const { past } = this;
+    while (past.rescuing) if (!(await settlesWithin(this.stranded.until - performance.now(), past.rescuing))) return undefined;
+    const { copies } = past.log;
+    if (!reaches(copies, needed)) await (past.rescuing = this.#catchUp(copies).finally(() => (past.rescuing = undefined)));
+    return reaches(copies, needed) ? copies : undefined;
+  }
+
+  /** After the call that has carried them. Only a long rescue is worth keeping, and only if the majority has not judged it. */
+  end(copies: Copies, isSettled: boolean): void {
+    if (this.past.log.copies === copies && (isSettled || copies.done.size <= MAX_TOGETHER)) this.past.log.copies = new Copies();
+  }
+
+  async #catchUp(copies: Copies): Promise<void> {
+    for (let round = 0; round < MAX_ROUNDS; round++) {
       const { token: latest, sent } = await this.tokenToSend(this.stranded);
-      const tokens = await this.#resendUnder(latest);
-      if (!tokens) return round > 1;
+      try {
+        if (!(await this.#resendUnder(latest, copies))) return this.end(copies, true);
+        await this.#shorten(copies.tokens);
+      } catch (failure) {
+        return void asFailure(failure);
+      }
+      copies.rescued = { token: joined([...copies.tokens]), sent };
       // A token that has come meanwhile, as from a watch, still needs the old copies.
-      const isDone = this.past.isCovered(sent);
-      this.past.rescued(sent, tokens);
-      if (isDone || round === MAX_ROUNDS) return true;
+      if (this.past.isCovered(sent)) return;
     }
   }
 
-  /** Gives the tokens that stand for `latest`, if there are any. */
-  async #resendUnder(latest: string): Promise<string> {
-    const { answered, tokens } = this.past.log.toResend();
-    const soFar = this.past.log.copiesUnder(latest);
-    const copies = new Map(soFar);
+  /** Says whether the tokens of the copies now stand for `latest`. Only that of a new copy covers what the session has read. */
+  async #resendUnder(latest: string, copies: Copies): Promise<boolean> {
+    const [{ log }, { done, tokens }] = [this.past, copies];
+    if (copies.under !== latest && done.size <= MAX_TOGETHER) for (const it of [done, tokens]) it.clear();
+    const note = ({ edit }: Answered, token: string, isCopy: boolean) => void (done.set(edit.id, isCopy), tokens.add(token));
+    const { answered, tokens: kept } = log.toResend();
     const removals = new ByItem(answered.filter(({ edit }) => takes(edit) === "all").reverse());
-    const resent = new ByItem(answered.filter(({ edit }) => copies.has(edit.id)));
     // A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
-    const spread = new Set(answered.slice(0, -MAX_TOGETHER).filter(({ edit }) => !this.past.log.wasResent && this.cluster.clock.ageOf(edit.id) > SPREAD_MS));
-    for (const { token } of spread) tokens.push(token);
-    const left = needed(answered, removals).filter((entry) => !spread.has(entry) && !copies.has(entry.edit.id));
-    const runs = await this.#runsOf(answered).catch(asFailure);
-    if (runs instanceof Failed) return "";
-    const deliver = (old: Answered) => new Delivery(this.cluster, this.path, this.past, this.stranded.aside(copyOf(old, resent, joined([latest, runs])))).run();
+    for (const old of log.wasResent ? [] : answered.slice(0, -MAX_TOGETHER)) {
+      if (!done.has(old.edit.id) && this.cluster.clock.ageOf(old.edit.id) > SPREAD_MS) note(old, old.token, false);
+    }
+    const copied = answered.filter(({ edit }) => done.get(edit.id));
+    const left = needed(answered, removals).filter(({ edit }) => !done.has(edit.id));
+    if (left.length === 0 && copies.under !== latest) left.push(...copied.splice(-1));
+    const [resent, beside] = [new ByItem(copied), joined([latest, left.length > 0 ? await this.#runs() : ""])];
+    const deliver = (old: Answered) => new Delivery(this.cluster, this.path, this.past, this.stranded.aside(copyOf(old, resent, beside))).run();
+    const send = async (old: Answered) => ({ old, end: await deliver(old).catch(asFailure) });
     while (left.length > 0) {
-      const together = takeIndependent(left);
-      const send = async (old: Answered) => ({ old, end: await deliver(old).catch(asFailure) });
-      for (const { old, end } of await Promise.all(together.map(send))) {
+      let failure: Failed | undefined;
+      for (const { old, end } of await Promise.all(takeIndependent(left).map(send))) {
         if (!(end instanceof Failed)) {
-          copies.set(old.edit.id, tokenOfCopy(old, end.token));
+          const token = tokenOfCopy(old, end.token);
+          note(old, token, true);
+          if (token !== old.token) copies.under = latest;
           resent.add(old);
-        } else if (end.code === "id_expired" || end.unixMs) {
+        } else if (end.code !== "id_expired" && !end.unixMs) {
+          failure = end;
+        } else if (!isReplaced(old, removals)) {
           // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-          if (!isReplaced(old, removals)) copies.set(old.edit.id, old.token);
-        } else {
-          for (const [id, token] of copies) soFar.set(id, token);
-          return "";
+          note(old, old.token, false);
         }
       }
+      if (failure) throw failure;
     }
-    // Only the token of a new copy covers what the session has read.
-    const hasNewCopy = answered.some(({ edit, token }) => (copies.get(edit.id) ?? token) !== token);
-    const all = hasNewCopy ? [...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)] : [];
-    soFar.clear();
-    this.past.log.wasResent = true;
-    return joined(all);
+    log.wasResent = true;
+    for (const token of [...kept, ...sightOf(latest).split(",").filter(needsNothing)]) tokens.add(token);
+    return copies.under === latest;
+  }
+
+  /** Each piece's join takes its place at once, since another may run out of time. */
+  async #shorten(tokens: Set<string>): Promise<void> {
+    const join = async (piece: string[]) => {
+      const token = await this.join(joined(piece), this.stranded.until);
+      for (const old of piece) tokens.delete(old);
+      tokens.add(token);
+    };
+    while (!areShort(tokens)) {
+      for (const end of await Promise.allSettled(piecesOf([...tokens]).slice(0, MAX_JOINS_TOGETHER).map(join))) if (end.status === "rejected") throw end.reason;
+    }
   }
 
   /** A list that overtook an edit's answer has shown it as another's. By these a node lets go of it all the same. */
-  async #runsOf(answered: readonly Answered[]): Promise<string> {
-    let runs = answered.flatMap((it) => [runOf(it.token), ...it.runs]).filter(Boolean);
-    while (runs.length > MAX_RUNS_SENT) {
-      const parts = [];
-      while (runs.length > 0) parts.push(joined(runs.splice(0, MAX_TOKENS_JOINED)));
-      runs = await Promise.all(parts.map((part) => this.join(part, this.stranded.until)));
-    }
+  async #runs(): Promise<string> {
+    let runs = this.past.log.runs(this.past.rescuedAt > 0);
+    while (runs.length > MAX_RUNS_SENT) runs = await Promise.all(piecesOf(runs).map((piece) => this.join(joined(piece), this.stranded.until)));
     return joined(runs.map((run) => MAYBE + run));
   }
 }

@@ -57,6 +57,14 @@ function leavesDoubt(code: Code): code is "unknown" | "not_found" {
   return code === "unknown" || code === "not_found";
 }
 
+/** What a session had when an edit was called. */
+export interface Start {
+  token: string;
+  answers: number;
+  showings: number;
+  hasSeen: boolean;
+}
+
 /** What the caller asked for, and what its attempts have come to. */
 export class Call {
   id: string;
@@ -80,6 +88,10 @@ export class Call {
   own = "";
   /** Of an edit: in its session's order. */
   place = 0;
+  /** Of an edit that may take only what its session had seen at the call. */
+  start?: Start;
+  /** Of an edit: it has got as far as its first attempt. */
+  hasLeft = false;
   /** A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake. */
   isNamed = false;
   isSealed = false;

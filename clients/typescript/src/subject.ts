@@ -1,5 +1,6 @@
 // What lists and counters share: every request about one carries the session's tokens, and every change an id.
 
+import { asFailure } from "./delivery.js";
 import { Editor } from "./editor.js";
 import { Failed, Refused, type Code } from "./errors.js";
 import type { Answer, Body } from "./wire.js";
@@ -142,12 +143,9 @@ export abstract class Subject {
   }
 
   protected decide<A>(verb: string, fields: Body, id?: string): Promise<A> {
-    return this.#call("ordered", id, fields, async (call) => {
-      const { answers } = this.#past.log;
+    return this.#call("ordered", id, fields, (call) => {
       this.#past.replays.noteStep(call.isGiven ? call.id : "");
-      const answer = await this.#ask<A>(call, (token) => ({ rest: `/${verb}`, body: { ...fields, token } }), "outcome");
-      if (!call.isGiven) this.#past.log.noteAgreed(answers);
-      return answer;
+      return this.#ask<A>(call, (token) => ({ rest: `/${verb}`, body: { ...fields, token } }), "outcome");
     });
   }
 
@@ -210,22 +208,51 @@ export abstract class Subject {
   }
 
   async #ask<A>(call: Call, request: Request, expected: string): Promise<A> {
-    try {
-      return await this.#send<A>(call, request, expected, "session_unreachable");
-    } catch (failure) {
-      const isStranded = failure instanceof Failed && failure.code === "session_unreachable";
-      const rescue = new Rescue(this.#cluster, this.#path, this.#past, call, (it) => this.#tokenToSend(it), (tokens, until) => this.#join(tokens, until));
-      if (!isStranded || !((await rescue.run()) || call.inDoubt)) throw failure;
-    }
-    return this.#send<A>(call, request, expected);
-  }
+    const [past, { answers }] = [this.#past, this.#past.log];
+    const isOutdated = ({ sent }: Carried) => sent < past.rescuedAt && performance.now() < call.until;
+    const send = ({ token, sent }: Carried, yieldsOn?: Code) => {
+      const { rest, body } = request(token);
+      return this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected, yieldsOn));
+    };
+    const take = async (answer: A & Answer, { sent }: Carried, isTrial = false) => {
+      const token = call.isGiven ? answer.token : asShown(answer.token);
+      await past.answered(sent, token, "list" in answer, call.inDoubt, isTrial);
+      // A token that has come meanwhile may need the old copies. Another rescue must then have something to send.
+      const isNeeded = isTrial && !past.isCovered(sent, token) && past.log.answers === answers;
+      if (call.kind === "ordered" && !call.isGiven && !isNeeded) past.log.noteAgreed(answers);
+      return answer;
+    };
 
-  async #send<A>(call: Call, request: Request, expected: string, yieldsOn?: Code): Promise<A> {
-    const { token, sent } = await this.#tokenToSend(call);
-    const { rest, body } = request(token);
-    const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected, yieldsOn));
-    await this.#past.answered(sent, call.isGiven ? answer.token : asShown(answer.token), "list" in answer, call.inDoubt);
-    return answer;
+    let carried: Carried, end: (A & Answer) | Failed;
+    for (;;) {
+      carried = await this.#tokenToSend(call);
+      end = await send(carried, "session_unreachable").catch(asFailure);
+      if (end instanceof Failed) {
+        if (end.code !== "session_unreachable") throw end;
+        if (!isOutdated(carried)) break;
+      } else {
+        if (call.kind === "read") await past.trials;
+        if (call.kind !== "read" || !isOutdated(carried)) return take(end, carried);
+      }
+    }
+
+    const rescue = new Rescue(this.#cluster, this.#path, past, call, (it) => this.#tokenToSend(it), (tokens, until) => this.#join(tokens, until));
+    const copies = await rescue.run(carried.sent);
+    const rescued = copies?.rescued;
+    if (!rescued || performance.now() >= call.until) {
+      if (!call.inDoubt && !isOutdated(carried)) throw end;
+      carried = await this.#tokenToSend(call);
+      return take(await send(carried), carried);
+    }
+    let isSettled = true;
+    try {
+      return await past.trial(send(rescued).then((answer) => take(answer, rescued, true)));
+    } catch (failure) {
+      isSettled = asFailure(failure).code === "session_unreachable";
+      throw failure;
+    } finally {
+      rescue.end(copies, isSettled);
+    }
   }
 
   async #carrying<A>(sent: number, request: Promise<A>): Promise<A> {
@@ -233,7 +260,6 @@ export abstract class Subject {
       return await request;
     } catch (failure) {
       if (failure instanceof Failed && failure.code === "session_lost") this.#past.lose(sent);
-      if (failure instanceof Failed && ["session_unreachable", "behind"].includes(failure.code)) this.#past.undoRescue(sent);
       throw failure;
     }
   }

@@ -12,7 +12,7 @@ import { joined, whole } from "./parts.js";
 import { NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { Attempts, FINAL, FIRST_PAUSE_MS, LONGEST_PAUSE_MS, type Call, type Cluster } from "./retry.js";
 import type { Stream } from "./streams.js";
-import { sleep } from "./waiting.js";
+import { sleep, unlessAborted } from "./waiting.js";
 
 /** How often a quiet watch asks whether its stream still covers the session. */
 const RECHECK_MS = 200;
@@ -124,6 +124,7 @@ export class Watch<E extends Event> {
     for await (const event of events) {
       if (event) {
         this.#wasServed = true;
+        await unlessAborted(Promise.resolve(this.past.trials), this.stop);
         yield event;
       }
       if (this.#patienceMs() <= 0) return;

@@ -14,12 +14,11 @@ test("long tokens are joined before a proxy would refuse them", async () => {
   }
 });
 
-test("a rescue that ends after `forget` leaves no empty token, which a node would call invalid", async () => {
-  const past = new Past("old");
-  const { sent } = await past.toSend(async () => "joined");
-  past.lose();
-  past.rescued(sent, "copy");
-  past.undoRescue((await past.toSend(async () => "joined")).sent);
-  await past.answered(NOTHING_SENT, "later", false);
-  assert.ok(past.token.split(",").every(Boolean), past.token);
+test("a join that runs out of time keeps the pieces that it has had", async () => {
+  const past = new Past(Array.from({ length: 1000 }, (_, number) => `t${number}`).join());
+  const counts = [];
+  const join = async ({ token }) => (counts.push(token.split(",").length) === 3 ? Promise.reject(new Error("too late")) : `j${counts.length}`);
+  await assert.rejects(past.toSend(join));
+  assert.equal((await past.toSend(join)).token, past.token);
+  assert.deepEqual(counts, [256, 256, 256, 256, 235]);
 });

@@ -18,6 +18,7 @@
 //! them again under the same id, and leaves nodes that fall silent. One task owns it, and it spends no task,
 //! timer or lock on a call. [`Client`] runs a pipeline in the background and offers [`Session`]s on top of it.
 
+mod asking;
 mod backlog;
 mod call;
 mod carrier;
@@ -46,6 +47,7 @@ mod session;
 mod surveys;
 mod terms;
 mod tokens;
+mod trials;
 mod unshown;
 mod watch;
 mod watches;

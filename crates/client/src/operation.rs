@@ -2,19 +2,17 @@
 
 use std::marker::PhantomData;
 use std::pin::Pin;
-use std::time::Instant;
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{
     CheckoutRequest, CounterDecided, CounterRecorded, CounterShown, CounterTakeRequest, Decided, Edited,
-    ErrorCode, Expected, Item, Recorded, Shown,
+    Expected, Item, Recorded, Shown,
 };
 
 use crate::clock::parse_id;
-use crate::edit::{preparing, resending, sending};
-use crate::terms::Terms;
-use crate::{CallExt, Error, Session, call, parts, retry};
+use crate::edit::{preparing, sending};
+use crate::{CallExt, Error, Session, asking, call};
 
 /// Dropping its future stops its retries, but an attempt that has left may still take effect.
 #[must_use = "an operation is sent when it is awaited"]
@@ -42,56 +40,11 @@ impl<A> Operation<A> {
     }
 }
 
-async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
-    if call.is_edit() {
-        return sending::perform(session, call, sending::Kind::New).await;
+async fn perform(session: Session, call: Call) -> Result<Answer, Error> {
+    match call.is_edit() {
+        true => sending::perform(session, call, sending::Kind::New).await,
+        false => asking::perform(&session, call).await,
     }
-    let mut terms = Terms::new(&call, Instant::now() + session.client.deadline);
-    let (is_new_step, answers) = (call.is_ordered() && !terms.is_given, session.past.log().answers());
-    if call.is_ordered() {
-        session.past.replays(|it| it.note_step(call.id().filter(|_| terms.is_given)));
-    }
-    let (token, mut sent) = session.token_to_send(terms.deadline).await.map_err(|error| match call.id() {
-        Some(id) if terms.is_given => error.under_given_id(id),
-        _ => error,
-    })?;
-    *call.token_mut() = if matches!(call, Call::Read(_)) { parts::for_a_read(&token) } else { token };
-    let is_given = terms.is_given;
-    let stranded = ErrorCode::SessionUnreachable;
-    let mut ended = session.submit(Terms { yields_on: Some(stranded), ..terms.clone() }, call).await;
-    if ended.result.as_ref().is_err_and(|error| retry::is_curable(error.last(), stranded)) {
-        terms.trail = ended.trail;
-        session.past.undo_rescue(sent);
-        let has_resent = resending::resend(&session, &terms).await;
-        if has_resent && let Ok(carried) = session.token_to_send(terms.deadline).await {
-            (*ended.call.token_mut(), sent) = carried;
-        }
-        if has_resent || terms.trail.doubt.is_some() {
-            ended = session.submit(terms, ended.call).await;
-        }
-    }
-    let (result, was_retried) = (ended.result, ended.trail.doubt.is_some());
-    match &result {
-        Ok(answer) => {
-            let shows_list =
-                matches!(answer, Answer::Shown(_) | Answer::Decided(Decided { list: Some(_), .. }));
-            match call::token_of(answer) {
-                token if parts::encloses(token) && !is_given => {
-                    session.past.answered(sent, &parts::as_shown(token), shows_list, was_retried).await
-                }
-                token => session.past.answered(sent, token, shows_list, was_retried).await,
-            }
-            if is_new_step {
-                session.past.log().note_agreed(answers);
-            }
-        }
-        Err(error) if error.last().code() == ErrorCode::SessionLost => session.past.lose(sent),
-        Err(error) if [stranded, ErrorCode::Behind].contains(&error.last().code()) => {
-            session.past.undo_rescue(sent)
-        }
-        Err(_) => {}
-    }
-    result
 }
 
 impl Operation<Edited> {

@@ -1,7 +1,7 @@
 //! What a session has been told, and how each request gets its share of that.
 
 use std::collections::HashSet;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
@@ -10,11 +10,13 @@ use trellis_api::request::Call;
 use crate::backlog::Backlog;
 use crate::clock::Clock;
 use crate::edit::effects::{has_a_decrease, has_an_addition};
-use crate::edit::log::{Entry, Log, MAX_ANSWERED};
+use crate::edit::log::{Entry, Log};
 use crate::edit::order::{Order, Turn};
 use crate::edit::replays::{Repeat, Replays};
+use crate::edit::resending::Copies;
 use crate::edit::unanswered::Unanswered;
 use crate::parts::{as_foreign, edit_of, encloses, needs_nothing, needs_of, sees_nothing};
+use crate::trials::{Ends, Trial, Trials};
 use crate::unshown::Unshown;
 use crate::{CallExt, Error, Sent, Tokens};
 
@@ -31,8 +33,18 @@ pub(crate) struct Past {
     state: Mutex<State>,
     /// The last join, and the mark up to which it covers. Those who need one queue here.
     joined: tokio::sync::Mutex<(String, Sent)>,
+    /// Stranded calls queue here, so that one rescue runs at a time.
+    pub rescue: tokio::sync::Mutex<Option<Box<Copies>>>,
     log: Mutex<Log>,
     watch_turn_ended: Notify,
+}
+
+/// What a session had when an edit was called.
+pub(crate) struct Start {
+    pub token: Arc<str>,
+    pub answers: u64,
+    pub showings: u64,
+    pub has_seen: bool,
 }
 
 #[derive(Default)]
@@ -47,8 +59,13 @@ struct State {
     lists_given: u64,
     order: Order,
     replays: Replays,
-    /// The tokens that it would hold without its rescue, until an answer covers a later mark than this.
-    unrescued: Option<(Vec<String>, Sent)>,
+    /// How often it may have come to see more than its own edits.
+    showings: u64,
+    /// The calls of a burst share one text of the tokens, which may be long.
+    last_text: Option<((Sent, usize), Weak<str>)>,
+    /// A request with an earlier mark has needed the copies that a rescue has since replaced.
+    rescued_at: Sent,
+    trials: Trials,
     /// The answered edits that later ones must name until a list shows them, with the marks of their answers.
     to_name: Vec<(String, Sent)>,
     /// The last list has covered the marks up to this.
@@ -59,6 +76,26 @@ struct State {
 impl Past {
     pub fn token(&self) -> String {
         self.state().tokens.send().0
+    }
+
+    pub fn start(&self, log: &Log) -> Start {
+        let mut state = self.state();
+        let key = (state.tokens.mark(), state.tokens.count());
+        let last = state.last_text.as_ref().filter(|it| it.0 == key).and_then(|it| it.1.upgrade());
+        let token = last.unwrap_or_else(|| state.tokens.send().0.into());
+        state.last_text = Some((key, Arc::downgrade(&token)));
+        Start { token, answers: log.answers(), showings: state.showings, has_seen: state.has_seen }
+    }
+
+    pub fn showings(&self) -> u64 {
+        self.state().showings
+    }
+
+    /// For the answer to an edit that has gone again with its node's token.
+    pub fn note_refreshed(&self, token: &str) {
+        let mut state = self.state();
+        state.replays.note_answer(token, false, false);
+        state.showings += 1;
     }
 
     /// Takes in what another session has seen.
@@ -197,16 +234,18 @@ impl Past {
         };
         let mut joined = self.joined.lock().await;
         if joined.1 < needed {
-            let (mut text, sent) = self.state().tokens.send();
-            while text.contains(',') {
-                let end = text.match_indices(',').map(|(at, _)| at).find(|at| *at > MAX_JOINED_BYTES);
-                let rest = text.split_off(end.unwrap_or(text.len()));
+            let mut left = self.state().tokens.clone();
+            let sent = left.mark();
+            while left.count() > 1 {
+                let (piece, last) = left.oldest(MAX_JOINED_BYTES);
                 let is_lost = |error: &Error| error.last().code() == trellis_api::ErrorCode::SessionLost;
-                text = join(text).await.inspect_err(|error| _ = is_lost(error).then(|| self.lose(sent)))?
-                    + &rest;
+                let token =
+                    join(piece).await.inspect_err(|error| _ = is_lost(error).then(|| self.lose(sent)))?;
+                left.replace_sent(last, &token);
+                // At once, since the next piece may run out of time.
+                self.state().tokens.replace_sent(last, &token);
             }
-            self.state().tokens.replace_sent(sent, &text);
-            *joined = (text, sent);
+            *joined = left.send();
         }
         Ok(joined.clone())
     }
@@ -242,7 +281,7 @@ impl Past {
         let is_seen = foreign.is_some() && !has_a_decrease(&edit);
         let to_name = foreign_place.filter(|_| !is_seen && sees_nothing(token) && has_an_addition(&edit));
         let mut state = self.state();
-        state.take(sent, token, false);
+        state.tokens.answered(sent, token);
         if let Some(place) = to_name {
             log.note_unanswered(Unanswered { entry: entry.clone(), place, doubt: None, is_refused: false });
             let mark = state.tokens.mark();
@@ -260,22 +299,24 @@ impl Past {
         }
     }
 
-    /// Takes the tokens of new copies, which only together stand for those up to `sent`.
-    pub fn rescued(&self, sent: Sent, tokens: &str) {
-        let mut state = self.state();
-        let (held, mark) = state.tokens.send();
-        let unrescued = state.unrescued.take().unwrap_or((vec![held], mark));
-        state.take(sent, tokens, false);
-        state.unrescued = Some(unrescued);
+    pub fn begin_trial(&self) -> Trial {
+        self.state().trials.begin()
     }
 
-    /// For a session that is still stranded. With the new copies it would need both sides of the cut, and could read on neither.
-    pub fn undo_rescue(&self, sent: Sent) {
+    pub fn ends_of_trials(&self) -> Ends {
+        self.state().trials.ends()
+    }
+
+    /// A call has been answered that carried a rescue's tokens in place of those up to `sent`.
+    pub fn note_rescued(&self, sent: Sent) {
         let mut state = self.state();
-        if let Some((tokens, _)) = state.unrescued.take_if(|(_, at)| sent > *at) {
-            let everything = state.tokens.mark();
-            state.take(everything, &tokens.join(","), false);
+        if sent >= state.rescued_at {
+            state.rescued_at = state.tokens.mark();
         }
+    }
+
+    pub fn was_rescued_since(&self, sent: Sent) -> bool {
+        sent < self.state().rescued_at
     }
 
     async fn let_watch_show(&self) {
@@ -326,9 +367,8 @@ impl Past {
 
 impl State {
     fn take(&mut self, sent: Sent, token: &str, shows_list: bool) {
-        self.unrescued.take_if(|(tokens, at)| sent > *at || tokens.len() >= MAX_ANSWERED);
-        self.unrescued.iter_mut().for_each(|(tokens, _)| tokens.push(token.into()));
         self.tokens.answered(sent, token);
+        self.showings += u64::from(!sees_nothing(token));
         if shows_list {
             self.shown = self.shown.max(sent);
             self.note_list(token);
@@ -357,7 +397,7 @@ impl State {
 
     fn drop_shown(&mut self, log: &mut Log) {
         for (id, _) in self.to_name.extract_if(.., |(_, mark)| *mark <= self.shown) {
-            log.unanswered.remove(&id);
+            log.note_shown(&id);
         }
     }
 

@@ -89,6 +89,19 @@ impl Tokens {
         self.held.drain(..count);
     }
 
+    /// The text of the oldest, up to about this many bytes but at least two, and the mark of the last.
+    pub(crate) fn oldest(&self, bytes: usize) -> (String, Sent) {
+        let (mut tokens, mut size, mut last) = (Vec::new(), 0, Sent::default());
+        for (mark, token) in &self.held {
+            if size > bytes && tokens.len() > 1 {
+                break;
+            }
+            tokens.push(&**token);
+            (size, last) = (size + token.len() + 1, *mark);
+        }
+        (tokens.join(","), last)
+    }
+
     /// Puts one token in place of those that it was joined from, unless they are gone by now.
     pub(crate) fn replace_sent(&mut self, sent: Sent, joined: &str) {
         if self.held.first().is_some_and(|(mark, _)| *mark <= sent) {

@@ -15,6 +15,7 @@ use trellis_api::{ErrorCode, List, Shown, WatchRequest};
 use crate::dial::Channel;
 use crate::link::{Connection, lists_client};
 use crate::past::WatchTurn;
+use crate::trials::Ends;
 use crate::{Error, Sent, Session, client, parts, retry};
 
 /// How often a quiet watch asks whether its node is still the right one, and its stream still covers the session.
@@ -110,6 +111,8 @@ struct Open {
     covers: Sent,
     last_token: String,
     overtaken_at: Option<Instant>,
+    /// A state that waits for the calls of a rescue.
+    held: Option<(Shown, Ends)>,
 }
 
 impl Watch {
@@ -220,7 +223,14 @@ impl Watch {
         self.opening = None;
         let (covers, states) = ended?;
         let states = states.map_err(|status| self.failed(connection.link, covers, status))?;
-        self.open = Some(Open { connection, states, covers, last_token: String::new(), overtaken_at: None });
+        self.open = Some(Open {
+            connection,
+            states,
+            covers,
+            last_token: String::new(),
+            overtaken_at: None,
+            held: None,
+        });
         Ok(true)
     }
 
@@ -269,16 +279,20 @@ impl Watch {
                 return Ok(None);
             }
         }
-        let Ok(message) = tokio::time::timeout(patience, open.states.next()).await else {
-            return Ok(None);
-        };
-        let shown = match message {
-            Ok(shown) => shown,
-            Err(status) => {
-                let (link, covers) = (open.connection.link, open.covers);
-                return Err(self.failed(link, covers, status));
+        if open.held.is_none() {
+            match tokio::time::timeout(patience, open.states.next()).await {
+                Ok(Ok(shown)) => open.held = Some((shown, past.ends_of_trials())),
+                Ok(Err(status)) => {
+                    let (link, covers) = (open.connection.link, open.covers);
+                    return Err(self.failed(link, covers, status));
+                }
+                Err(_) => return Ok(None),
             }
-        };
+        }
+        if let Some((_, trials)) = &mut open.held {
+            trials.wait().await;
+        }
+        let Some((shown, _)) = open.held.take() else { return Ok(None) };
         let is_news =
             self.last_shown.as_ref().is_none_or(|last| (&last.0, last.1) != (&shown.list, shown.unverified));
         let made = past.unshown(|it| it.made);

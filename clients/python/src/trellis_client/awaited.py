@@ -41,7 +41,7 @@ class Awaited:
             if takes(edit) == "nothing":
                 # An increase takes nothing, so it is not refused. It may then be concurrent with the queued decrease.
                 return {**edit, "after": [id for id in edit["after"] if id != QUEUED]}
-            raise Failed("stale_token", "this edit had waited for an outbox that this client does not have open; read the list, and decide again")
+            raise Failed("stale_token", "this client cannot tell which edits this one had waited for; read the list, and decide again")
         return edit
 
     def _ahead_of(self, edit: Edit) -> list[Pending]:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
-from .awaited import lacks_ids
+from .awaited import QUEUED, lacks_ids
 from .backlog import Pending, wait_for
 from .carried import pack, unpack
 from .delivery import STARTS_AFRESH, Delivery, is_never_taken
@@ -16,9 +16,11 @@ from .parts import (
     joined,
     maybe_of,
     needs_of,
+    sight_of,
     without_maybe,
 )
 from .past import NOTHING_SENT, Past
+from .replays import Limit
 from .retry import Call, Cluster
 from .sealed import (
     MAX_AFTER,
@@ -62,7 +64,7 @@ class Editor:
             self._take_over_earlier(past, first)
         else:
             self._see_repeats(past, edit, is_given)
-            limited = self._token_of_replay(past, edit, past.token()) if is_given else ""
+            limited = self._token_within(self._limit_of_replay(past, edit, is_given), edit, past.token())
             token, knew = (limited, 0) if limited else (past.token(), past.log.answers())
             sealed = limited_to_seen(self._bound(edit, token, place, [call.id for call in calls]))
         sealed, calls = self._to_store(sealed), _with_earlier(past, calls)
@@ -96,6 +98,9 @@ class Editor:
         call.place = past.log.unanswered.next_place()
         runs = [] if call.is_queued else past.order.join(call.edit)
         past.under_way[call.place] = call
+        if not is_sealed and takes(call.edit) != "nothing" and (call.is_given or call.edit.get("only_seen")):
+            self._see_repeats(past, call.edit, call.is_given)
+            call.start = past.start()
         try:
             with past.backlog.ahead_of(None if is_sealed else call.edit) as queued:
                 earlier = self._note_start(past, call) if queued else []
@@ -106,11 +111,15 @@ class Editor:
                 if queued:
                     await self._wait_for_outbox(past, call, queued, earlier)
             await self._send(past, call, is_sealed or self._recall(call))
+        except (Failed, asyncio.CancelledError) as failure:
+            is_void = isinstance(failure, Failed) and failure.code in ("id_reused", "session_lost")
+            is_open = call.is_given and not (call.has_left or call.is_queued or is_void)
+            if (call.is_named or (is_open and is_valid(call.edit))) and not past.log.get(call.id):
+                self._keep_for_later(past, call)
+            raise
         finally:
             del past.under_way[call.place]
             past.order.leave(runs)
-            if call.is_named and not past.log.get(call.id):
-                self._keep_for_later(past, call)
             if not is_sealed and past.log.unanswered.get(call.id):
                 past.log.unanswered.unstored.add(call.id)
         if past.is_crowded():
@@ -131,7 +140,7 @@ class Editor:
         except Failed:
             # It ends in Unknown, and its repeat must not take what the session sees later.
             if call.is_given and not self._first_copy(call.edit):
-                token = self._token_of_replay(past, call.edit, call.own) or call.own
+                token = self._token_within(self._limit_of_replay(past, call.edit, True), call.edit, call.own) or call.own
                 bound = self._bound(call.edit, token, call.place, [it.id for it in earlier if past.log.answer_to(it.id)])
                 self._cluster.first_copies.remember(self._cluster.awaited.remember(bound, queued))
             if call.is_given and (first := self._first_copy(call.edit)) and is_same_change(first, call.edit):
@@ -146,21 +155,23 @@ class Editor:
             if not is_sealed:
                 await self._make_room(past, call)
                 self._see_repeats(past, call.edit, call.is_given)
-            older = await self._join_older(past, call) if call.is_given and not is_sealed else ""
+            older = "" if is_sealed else await self._join_older(self._limit(past, call), call)
             knew = 0 if is_sealed else past.log.answers()
-            call.has_seen = past.has_seen and not is_sealed
+            call.has_seen = not is_sealed and (call.start or past).has_seen
             call.own, mark = await self._token_to_send(call)
         except Failed:
             call.own, call.handover = past.token(), to_text(self._to_store(call.edit)) if is_sealed else ""
             raise
-        if limited := self._token_of_replay(past, call.edit, call.own, older) if call.is_given and not is_sealed else "":
-            call.own, call.has_seen = without_maybe(limited), False
-        sees_less = call.is_queued or bool(limited)
-        knew = 0 if sees_less else knew
+        limit = None if is_sealed else self._limit(past, call)
+        if limited := self._token_within(limit, call.edit, call.own, older):
+            call.own = without_maybe(limited)
+        if call.is_queued or (limit and not limit.since):
+            knew, call.has_seen = 0, False
+        sees_less = call.is_queued or bool(limit)
         is_foreign = is_sealed and not call.is_queued and past.log.note_if_foreign(call.edit, call.own)
         if not is_sealed:
             call.edit = self._bound(call.edit, limited or call.own, call.place)
-        first_token = call.edit["token"]
+        first_token, call.has_left = call.edit["token"], True
         # An answer stands only for the tokens that its request carried.
         sent = mark if not is_sealed or first_token == call.own else NOTHING_SENT
         try:
@@ -168,6 +179,7 @@ class Editor:
             token, call.copies_made = answer["token"], answer.get("copies")
             if call.edit["token"] != first_token:
                 past.replays.note_answer(token, shows_list=False)
+                past.showings += 1
             if (edit := limited_to_seen(call.edit)).get("only_seen"):
                 self._cluster.first_copies.remember(edit)
             self._cluster.first_copies.note_answer(edit)
@@ -192,19 +204,29 @@ class Editor:
         if takes(edit) != "nothing":
             past.see_repeats(past.replays.repeats_before(edit["id"] if is_given else "", self._cluster.clock))
 
-    def _token_of_replay(self, past: Past, edit: Edit, latest: str, older: str = "") -> str:
-        """The token for an edit under the caller's id, if that may be a replay."""
-        if takes(edit) == "nothing" or not (limit := past.replays.limit(edit["id"], self._cluster.clock)):
-            return ""
-        own = [edit_of(answer) for answer in past.log.answers_about(edit)]
-        sure = joined([limit.sight, needs_of(latest), older, *own[-MAX_OWN_SEEN:]])
-        return joined([sure, maybe_of(latest) if limit.is_unclear or len(own) > MAX_OWN_SEEN else ""])
+    def _limit_of_replay(self, past: Past, edit: Edit, is_given: bool) -> Limit | None:
+        return past.replays.limit(edit["id"], self._cluster.clock) if is_given and takes(edit) != "nothing" else None
 
-    async def _join_older(self, past: Past, call: Call) -> str:
-        """Tokens for the session's own edits that a replay has no room for."""
-        if takes(call.edit) == "nothing" or not past.replays.limit(call.id, self._cluster.clock):
+    def _limit(self, past: Past, call: Call) -> Limit | None:
+        """What a call may take, if its session has seen more by now."""
+        limit, start = self._limit_of_replay(past, call.edit, call.is_given), call.start
+        if limit or not start or start.showings == past.showings:
+            return limit
+        return Limit(sight_of(start.token), past.log.forgotten_until > start.answers, start.answers)
+
+    def _token_within(self, limit: Limit | None, edit: Edit, latest: str, older: str = "") -> str:
+        """It needs all that the session does, and has seen just the limit and the session's own edits."""
+        if not limit:
             return ""
-        older = [edit_of(answer) for answer in past.log.answers_about(call.edit)[:-MAX_OWN_SEEN]]
+        own = [edit_of(answer) for answer in self._past.get().log.answers_about(edit, limit.since)]
+        sure = joined([limit.sight, needs_of(latest), older, *own[-MAX_OWN_SEEN:]])
+        return joined([sure, maybe_of(latest) if limit.is_unclear or (len(own) > MAX_OWN_SEEN and not (older and limit.since)) else ""])
+
+    async def _join_older(self, limit: Limit | None, call: Call) -> str:
+        """Tokens for the session's own edits that such a token has no room for."""
+        if not limit:
+            return ""
+        older = [edit_of(answer) for answer in self._past.get().log.answers_about(call.edit, limit.since)[:-MAX_OWN_SEEN]]
         return joined([await self._join(joined(older[at : at + MAX_OWN_SEEN]), call.until) for at in range(0, len(older), MAX_OWN_SEEN)])
 
     async def _make_room(self, past: Past, call: Call) -> None:
@@ -218,12 +240,21 @@ class Editor:
             past.log.unanswered.pop(entry.edit["id"])
 
     def _keep_for_later(self, past: Past, call: Call) -> None:
-        """For a call that has failed without a trace, though a prepared edit waits for it."""
-        edit = self._sealed_now(past, call, [it for it in past.under_way.values() if it.is_named])
+        """For a call that has failed without a trace, though its caller may repeat it or a prepared edit waits for it."""
+        earlier = [it for it in _with_earlier(past, [call]) if it is not call and "token" not in call.edit]
+        try:
+            edit = self._sealed_now(past, call, earlier)
+        except Failed:
+            edit = {}
+        if not (edit and is_valid(edit)):
+            # No request has room for what it follows. So its repeat is refused until the caller has read the list.
+            edit = self._to_store({**call.edit, "token": "", "after": [QUEUED]})
+        for it in earlier:
+            it.is_named = True
         if call.is_given and "token" in call.edit and not call.is_queued:
             past.log.note_if_foreign(edit, call.own)
         self._adopt(edit, 0, call.place)
-        call.handover = to_text(edit)
+        call.own, call.handover = call.own or past.token(), to_text(edit)
 
     def _sealed_now(self, past: Past, call: Call, named: list[Call]) -> Edit:
         """The copy that a call has sent, or else the one that it would send now."""
@@ -232,9 +263,10 @@ class Editor:
             edit = first
         elif "token" not in edit:
             self._see_repeats(past, edit, call.is_given)
-            limited = self._token_of_replay(past, edit, past.token()) if call.is_given else ""
+            limit = self._limit(past, call)
             earlier = [it.id for it in named if it.place < call.place and _must_follow(edit, it.edit)]
-            edit, has_seen = self._bound(edit, limited or past.token(), call.place, earlier), past.has_seen and not limited
+            edit = self._bound(edit, self._token_within(limit, edit, past.token()) or past.token(), call.place, earlier)
+            has_seen = (call.start or past).has_seen and not (limit and not limit.since)
         return self._to_store(limited_to_seen(edit) if has_seen else edit)
 
     def _unstored(self, past: Past, edit: Edit, calls: list[Call]) -> list[Edit]:
@@ -246,8 +278,10 @@ class Editor:
 
     def _unpack(self, prepared: Edit) -> Edit:
         log, (edit, earlier) = self._past.get().log, unpack(prepared)
+        # A call that is under way enters the log when it ends, at its own place.
+        under_way = {call.id for call in self._past.get().under_way.values()} if earlier else set()
         for it in earlier:
-            if not log.get(it["id"]):
+            if not log.get(it["id"]) and it["id"] not in under_way:
                 if not log.get(edit["id"]):
                     log.note_if_foreign(it)
                 log.note_unanswered(Entry(it, log.unanswered.next_place(), is_refused=True))

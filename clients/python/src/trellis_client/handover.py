@@ -9,7 +9,7 @@ from .backlog import Pending
 from .clock import Clock, Moment
 from .effects import decreases
 from .parts import edit_of, joined, needs_of, sight_of
-from .past import NOTHING_SENT, Past
+from .past import Past
 from .queued import Entry, Queue
 from .sealed import MAX_AFTER, Edit, items_of, takes
 from .unanswered import Entry as Unanswered
@@ -62,7 +62,7 @@ class Handover:
             if edits is None or not all(map(self._past.log.answer_to, edits)):
                 self._past.log.note_resumed(needs, covered=self._kept)
                 self._kept = needs
-            self._past.resent(NOTHING_SENT, needs)
+            self._past.need(needs)
 
     def note_view(self, view: Queue, state: Queue) -> None:
         if self._times_forgotten != self._past.times_forgotten:

@@ -26,7 +26,8 @@ class Order:
 
     def join(self, edit: Edit) -> list[Run]:
         """The edit may be sent once each of these has started, and must then `leave` them."""
-        kind = takes(edit)
+        # A prepared decrease may name one that is under way.
+        kind = "all" if takes(edit) == "part" and edit.get("after") else takes(edit)
         return [self._join(item, kind) for item in items_of(edit)]
 
     def leave(self, runs: list[Run]) -> None:

@@ -7,13 +7,14 @@ remembers the highest that it carried.
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
 from itertools import takewhile
 
 from .backlog import Backlog
 from .effects import additions, decreases
 from .errors import Failed
-from .log import MAX_ANSWERED, Log
+from .log import Log
 from .order import Order
 from .parts import (
     as_foreign,
@@ -25,7 +26,7 @@ from .parts import (
     whole,
 )
 from .replays import Repeat, Replays
-from .retry import Call
+from .retry import Call, Start
 from .tasks import spawn
 from .unanswered import Entry
 from .unshown import Unshown
@@ -40,6 +41,8 @@ MAX_CHARACTERS_SENT = 6000
 MAX_TOKENS_JOINED = 256
 MAX_CHARACTERS_HELD = 256 << 10
 MAX_WATCH_TURN_SECONDS = 1.0
+# A node answers within this time.
+MAX_TRIAL_SECONDS = 5.0
 
 Join = Callable[[str, int], Awaitable[str]]
 """Asks a node for one token in place of these, which go up to this mark."""
@@ -49,9 +52,13 @@ class Past:
     def __init__(self, resumed: str) -> None:
         self._marks: OrderedDict[str, int] = OrderedDict()
         self._mark = NOTHING_SENT
-        # The tokens that it would hold without its rescue, until an answer covers a mark beyond `_rescued_at`.
-        self._unrescued: list[str] | None = None
-        self._rescued_at = NOTHING_SENT
+        self._last_text = (NOTHING_SENT, 0), ""
+        self.showings = 0
+        """How often it may have come to see more than its own edits."""
+        self.rescued_at = NOTHING_SENT
+        """A request with an earlier mark has needed the copies that a rescue has since replaced."""
+        self.rescuing: asyncio.Task[None] | None = None
+        self._trials: set[asyncio.Future[None]] = set()
         # The caller has been shown a list, or has given a token.
         self.has_seen = bool(resumed)
         self.may_have_edited = bool(resumed)
@@ -85,6 +92,12 @@ class Past:
     def token(self) -> str:
         return ",".join(self._marks)
 
+    def start(self) -> Start:
+        # The calls of a burst share one text, which may be long.
+        if self._last_text[0] != (key := (self._mark, len(self._marks))):
+            self._last_text = key, self.token()
+        return Start(self._last_text[1], self.log.answers(), self.showings, self.has_seen)
+
     def see(self, token: str, covered: Iterable[str] = ()) -> None:
         """Takes a token that needs nothing, in place of others of that kind."""
         if needs_nothing(token):
@@ -114,7 +127,7 @@ class Past:
         _drop(self._marks, sent)
         if len(self._marks) < held:
             self.untold_loss = token
-            self.has_seen, self.replays, self._unrescued = False, Replays(""), None
+            self.has_seen, self.replays = False, Replays("")
             self.log.clear()
 
     def check_loss(self) -> None:
@@ -127,19 +140,21 @@ class Past:
 
     async def to_send(self, join: Join) -> tuple[str, int]:
         """A short text that covers all the answers so far, and its mark."""
-        needed, count, token = self._mark, len(self._marks), ""
-        if count <= MAX_TOKENS_SENT and (len(token := self.token()) <= MAX_CHARACTERS_SENT or count == 1):
-            return token, needed
+        needed = self._mark
+        if are_short(self._marks):
+            return self.token(), needed
         while True:
             if self._joining is None or self._joining.done():
                 self._joining = spawn(self._join_all(join))
             if (joined := await asyncio.shield(self._joining))[1] >= needed:
                 return joined
 
-    async def answered(self, sent: int, token: str, shows_list: bool, was_retried: bool = False) -> None:
+    async def answered(self, sent: int, token: str, shows_list: bool, was_retried: bool = False, is_trial: bool = False) -> None:
         """Takes the token of an answer that is about to be handed to the caller."""
         await self._let_watch_show()
         self._take(sent, token, shows_list and not encloses(token))
+        if is_trial and sent >= self.rescued_at:
+            self.rescued_at = self._mark
         self.lists_given += shows_list
         self.replays.note_answer(token, shows_list, was_retried)
         self.see_repeats(self.replays.excess_repeats())
@@ -158,7 +173,7 @@ class Past:
         if must_be_named:
             self.log.note_unanswered(entry)
         self.log.note_answer(entry.edit, entry.knew, token, is_aside or must_be_named, kept)
-        self._take(sent, token, shows_list=False)
+        self._hold(sent, token)
         if must_be_named:
             self._to_name[id] = self._mark
         if is_seen or id in self.known_queued:
@@ -168,24 +183,24 @@ class Past:
     def knows_of(self, call: Call) -> bool:
         return not call.is_queued or call.id in self.known_queued
 
-    def resent(self, sent: int, tokens: str) -> None:
-        """Takes tokens that only together stand for those up to `sent`."""
+    def need(self, tokens: str) -> None:
         for token in tokens.split(","):
-            self._take(sent, token, shows_list=False)
+            self._take(NOTHING_SENT, token, shows_list=False)
 
-    def rescued(self, sent: int, tokens: str) -> None:
-        """The same for the tokens of new copies, until `undo_rescue`."""
-        if self._unrescued is None:
-            self._unrescued, self._rescued_at = list(self._marks), self._mark
-        unrescued, self._unrescued = self._unrescued, None
-        self.resent(sent, tokens)
-        self._unrescued = unrescued
+    @contextmanager
+    def trial(self) -> Iterator[None]:
+        """For a call that carries a rescue's tokens. Its answer would move the session to the majority."""
+        self._trials.add(ended := asyncio.get_running_loop().create_future())
+        try:
+            yield
+        finally:
+            self._trials.remove(ended)
+            ended.set_result(None)
 
-    def undo_rescue(self, sent: int) -> None:
-        """For a session that is still stranded. With the new copies it would need both sides of the cut, and could read on neither."""
-        if (unrescued := self._unrescued) and sent > self._rescued_at:
-            self._unrescued = None
-            self.resent(self._mark, ",".join(unrescued))
+    async def let_trials_end(self) -> None:
+        """A list from behind the cut must wait for that. With both, the session could read on neither side."""
+        if self._trials:
+            await asyncio.wait(self._trials, timeout=MAX_TRIAL_SECONDS)
 
     def is_covered(self, sent: int, *tokens: str) -> bool:
         """Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far."""
@@ -228,28 +243,30 @@ class Past:
             await asyncio.wait([self._watch_turn])
 
     async def _join_all(self, join: Join) -> tuple[str, int]:
-        tokens, sent = list(self._marks), self._mark
-        while len(tokens) > 1:
-            tokens[:MAX_TOKENS_JOINED] = [await join(",".join(tokens[:MAX_TOKENS_JOINED]), sent)]
-        self._replace(joined := "".join(tokens), sent)
-        return joined, sent
+        held, sent = list(self._marks.items()), self._mark
+        while len(held) > 1:
+            piece, rest = held[:MAX_TOKENS_JOINED], held[MAX_TOKENS_JOINED:]
+            held = [(await join(",".join(token for token, _ in piece), sent), piece[-1][1]), *rest]
+            # At once, since the next piece may run out of time.
+            self._replace(*held[0])
+        return "".join(token for token, _ in held), sent
 
-    def _take(self, sent: int, token: str, shows_list: bool) -> None:
-        if self._unrescued is not None and sent <= self._rescued_at and len(self._unrescued) < MAX_ANSWERED:
-            self._unrescued.append(token)
-        else:
-            self._unrescued = None
+    def _hold(self, sent: int, token: str) -> None:
         # The new token goes in first, since another thread may fork between any two lines.
         if self._marks.get(token, NOTHING_SENT) <= sent:
             self._mark += 1
             self._marks[token] = self._mark
             self._marks.move_to_end(token)
         _drop(self._marks, sent)
+
+    def _take(self, sent: int, token: str, shows_list: bool) -> None:
+        self._hold(sent, token)
+        self.showings += not sees_nothing(token)
         if shows_list:
             self.note_list(token)
             for id in [id for id, mark in self._to_name.items() if mark <= sent]:
                 del self._to_name[id]
-                self.log.unanswered.pop(id)
+                self.log.note_shown(id)
 
     def _replace(self, joined: str, sent: int) -> None:
         """Puts one token in place of those that it was joined from, unless they are gone by now."""
@@ -259,6 +276,11 @@ class Past:
             self._marks.move_to_end(joined, last=False)
         for token in set(replaced) - {joined}:
             del self._marks[token]
+
+
+def are_short(tokens: Collection[str]) -> bool:
+    """Whether a request may carry them as they are."""
+    return len(tokens) <= 1 or (len(tokens) <= MAX_TOKENS_SENT and len(",".join(tokens)) <= MAX_CHARACTERS_SENT)
 
 
 def _drop(marks: OrderedDict[str, int], sent: int) -> None:

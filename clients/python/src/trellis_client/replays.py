@@ -28,6 +28,8 @@ class Limit:
     """What the edit had seen if it is a replay."""
     is_unclear: bool
     """It may as well be a new decision, which has seen more."""
+    since: int = 0
+    """The sight has the session's own edits up to this answer."""
 
 
 @dataclass

@@ -1,13 +1,19 @@
-"""The way on for a session whose edits are on the other side of a cut."""
+"""The way on for a session whose edits are on the other side of a cut.
+
+A rescue leaves the session's tokens alone. It gives others that stand for them, and only the stranded calls carry those.
+The session moves to the majority with such a call's answer, and otherwise stays where it was.
+"""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from .delivery import MAX_ROUNDS, Delivery
 from .errors import Failed
-from .parts import MAYBE, joined, needs_nothing, run_of, sight_of
-from .past import MAX_TOKENS_JOINED, Past
+from .log import Copies
+from .parts import MAYBE, joined, needs_nothing, sight_of
+from .past import MAX_TOKENS_JOINED, Past, are_short
 from .resending import (
     MAX_TOGETHER,
     ByItem,
@@ -19,10 +25,11 @@ from .resending import (
 )
 from .retry import Call, Cluster
 from .sealed import takes
-from .unanswered import Entry
+from .tasks import spawn
 
 SPREAD_SECONDS = 60
 MAX_RUNS_SENT = 8
+MAX_JOINS_TOGETHER = 8
 
 
 @dataclass(frozen=True)
@@ -34,61 +41,99 @@ class Rescue:
     token_to_send: Callable[[Call], Awaitable[tuple[str, int]]]
     join: Callable[[str, float], Awaitable[str]]
 
-    async def run(self) -> bool:
-        """Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token."""
-        has_resent = False
+    async def run(self, needed: int) -> Copies | None:
+        """Sends the session's edits to the node that has said `session_unreachable`, unless another call has just done so.
+
+        What it gives stands for the session's tokens, at least up to the mark `needed`.
+        """
+        past = self.past
+        while past.rescuing and not past.rescuing.done():
+            if not (await asyncio.wait([past.rescuing], timeout=self.stranded.until - time.monotonic()))[0]:
+                return None
+        if not _reaches(copies := past.log.copies, needed):
+            past.rescuing = spawn(self._catch_up(copies))
+            await past.rescuing
+        return copies if _reaches(copies, needed) else None
+
+    def end(self, copies: Copies, is_settled: bool) -> None:
+        """After the call that has carried them. Only a long rescue is worth keeping, and only if the majority has not judged it."""
+        if self.past.log.copies is copies and (is_settled or len(copies.done) <= MAX_TOGETHER):
+            self.past.log.copies = Copies()
+
+    async def _catch_up(self, copies: Copies) -> None:
         for _ in range(MAX_ROUNDS):
             latest, sent = await self.token_to_send(self.stranded)
-            if not (tokens := await self._resend_under(latest)):
-                break
+            try:
+                if not await self._resend_under(latest, copies):
+                    return self.end(copies, is_settled=True)
+                await self._shorten(copies.tokens)
+            except Failed:
+                return
+            copies.rescued = joined(copies.tokens), sent
             # A token that has come meanwhile, as from a watch, still needs the old copies.
-            has_resent, is_done = True, self.past.is_covered(sent)
-            self.past.rescued(sent, tokens)
-            if is_done:
-                break
-        return has_resent
+            if self.past.is_covered(sent):
+                return
 
-    async def _resend_under(self, latest: str) -> str:
-        """Gives the tokens that stand for `latest`, if there are any."""
+    async def _resend_under(self, latest: str, copies: Copies) -> bool:
+        """Says whether the tokens of the copies now stand for `latest`. Only that of a new copy covers what the session has read."""
         log = self.past.log
-        (answered, tokens), copies = log.to_resend(), log.copies_under(latest)
+        if copies.under != latest and len(copies.done) <= MAX_TOGETHER:
+            copies.done, copies.tokens = {}, {}
+        answered, kept = log.to_resend()
         removals = ByItem(entry for entry in answered if takes(entry.edit) == "all")
-        resent = ByItem(entry for entry in answered if entry.edit["id"] in copies)
-        left = [entry for entry in needed(answered, removals) if entry.edit["id"] not in copies]
-        if not log.was_resent:
-            # A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
-            spread = {it.number: it.token for it in answered[:-MAX_TOGETHER] if self.cluster.clock.age_of(it.edit["id"]) > SPREAD_SECONDS}
-            left, tokens = [it for it in left if it.number not in spread], [*tokens, *spread.values()]
-        done = dict(copies)
-        try:
-            beside = joined([latest, await self._runs_of(answered)])
-        except Failed:
-            return ""
+        # A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
+        for old in [] if log.was_resent else answered[:-MAX_TOGETHER]:
+            if old.edit["id"] not in copies.done and self.cluster.clock.age_of(old.edit["id"]) > SPREAD_SECONDS:
+                copies.done[old.edit["id"]], copies.tokens[old.token] = False, None
+        copied = [entry for entry in answered if copies.done.get(entry.edit["id"])]
+        left = [entry for entry in needed(answered, removals) if entry.edit["id"] not in copies.done]
+        if copied and not left and copies.under != latest:
+            left = [copied.pop()]
+        resent, beside = ByItem(copied), joined([latest, await self._runs() if left else ""])
         while together := take_independent(left):
             sending = (Delivery(self.cluster, self.path, self.past, self.stranded.aside(copy_of(old, resent, beside))).run() for old in together)
+            failure = None
             for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
                 if not isinstance(end, BaseException):
-                    done[old.edit["id"]] = token_of_copy(old, end["token"])
+                    copies.done[old.edit["id"]], copies.tokens[token := token_of_copy(old, end["token"])] = True, None
+                    copies.under = copies.under if token == old.token else latest
                     resent.add(old)
-                elif not isinstance(end, Failed):
-                    raise end
-                elif end.code == "id_expired" or end.unix_millis:
+                elif not (isinstance(end, Failed) and (end.code == "id_expired" or end.unix_millis)):
+                    failure = end
+                elif not is_replaced(old, removals):
                     # So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-                    if not is_replaced(old, removals):
-                        done[old.edit["id"]] = old.token
-                else:
-                    copies.update(done)
-                    return ""
-        copies.clear()
+                    copies.done[old.edit["id"]], copies.tokens[old.token] = False, None
+            if failure:
+                raise failure
         log.was_resent = True
-        # Only the token of a new copy covers what the session has read.
-        has_new_copy = any(done.get(old.edit["id"], old.token) != old.token for old in answered)
-        return joined([*tokens, *done.values(), *filter(needs_nothing, sight_of(latest).split(","))]) if has_new_copy else ""
+        copies.tokens |= dict.fromkeys([*kept, *filter(needs_nothing, sight_of(latest).split(","))])
+        return copies.under == latest
 
-    async def _runs_of(self, answered: list[Entry]) -> str:
+    async def _shorten(self, tokens: dict[str, None]) -> None:
+        """Each piece's join takes its place at once, since another may run out of time."""
+
+        async def join(piece: list[str]) -> None:
+            token = await self.join(joined(piece), self.stranded.until)
+            for old in piece:
+                del tokens[old]
+            tokens[token] = None
+
+        while not are_short(tokens):
+            for end in await asyncio.gather(*map(join, _pieces(list(tokens))[:MAX_JOINS_TOGETHER]), return_exceptions=True):
+                if end:
+                    raise end
+
+    async def _runs(self) -> str:
         """A list that overtook an edit's answer has shown it as another's. By these a node lets go of it all the same."""
-        runs = [run for it in answered for run in (run_of(it.token), *it.runs) if run]
+        runs = self.past.log.runs(was_rescued=bool(self.past.rescued_at))
         while len(runs) > MAX_RUNS_SENT:
-            parts = (joined(runs[at : at + MAX_TOKENS_JOINED]) for at in range(0, len(runs), MAX_TOKENS_JOINED))
-            runs = await asyncio.gather(*(self.join(part, self.stranded.until) for part in parts))
+            runs = await asyncio.gather(*(self.join(joined(piece), self.stranded.until) for piece in _pieces(runs)))
         return joined(MAYBE + run for run in runs)
+
+
+def _reaches(copies: Copies, mark: int) -> bool:
+    return copies.rescued is not None and copies.rescued[1] >= mark
+
+
+def _pieces(tokens: list[str]) -> list[list[str]]:
+    return [tokens[at : at + MAX_TOKENS_JOINED] for at in range(0, len(tokens), MAX_TOKENS_JOINED)]

@@ -57,6 +57,16 @@ LONGEST_PAUSE_SECONDS = 1.0
 TOO_LATE_TO_REFRESH = "the deadline came before the edit could go again with a fresh token; try again"
 
 
+@dataclass(frozen=True, slots=True)
+class Start:
+    """What a session had when an edit was called."""
+
+    token: str
+    answers: int
+    showings: int
+    has_seen: bool
+
+
 @dataclass(slots=True)
 class Call:
     """What the caller asked for, and what its attempts have come to."""
@@ -81,6 +91,10 @@ class Call:
     """Of an edit: the session's token when it was made."""
     place: int = 0
     """Of an edit: in its session's order."""
+    start: Start | None = None
+    """Of an edit that may take only what its session had seen at the call."""
+    has_left: bool = False
+    """Of an edit: it has got as far as its first attempt."""
     is_named: bool = False
     """A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake."""
     is_sealed: bool = False

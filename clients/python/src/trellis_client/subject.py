@@ -1,5 +1,6 @@
 """What lists and counters share: every request about one carries the session's tokens, and every change an id."""
 
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -98,13 +99,8 @@ class Subject:
 
     async def _decide(self, verb: str, id: str | None, fields: Json) -> Json:
         with self._call("ordered", id, fields) as call:
-            log = self._past.get().log
-            answers = log.answers()
             self._past.get().replays.note_step(call.id if call.is_given else "")
-            answer = await self._ask(call, lambda token: (f"/{verb}", {**fields, "token": token}), "outcome")
-            if not call.is_given:
-                log.note_agreed(answers)
-            return answer
+            return await self._ask(call, lambda token: (f"/{verb}", {**fields, "token": token}), "outcome")
 
     async def _read(self, ordered: bool) -> Json:
         with self._call("read", None, {}) as call:
@@ -143,21 +139,58 @@ class Subject:
             self._past.get().unshown.made += kind == "edit" and not is_queued
 
     async def _ask(self, call: Call, request: Request, expected: str) -> Json:
-        try:
-            return await self._send(call, request, expected, yields_on="session_unreachable")
-        except Failed as failure:
-            rescue = Rescue(self._cluster, self._path, self._past.get(), call, self._token_to_send, self._join)
-            if failure.code != "session_unreachable" or not (await rescue.run() or call.in_doubt):
-                raise
-        return await self._send(call, request, expected)
+        past = self._past.get()
+        answers = past.log.answers()
 
-    async def _send(self, call: Call, request: Request, expected: str, yields_on: str | None = None) -> Json:
-        token, sent = await self._token_to_send(call)
-        rest, body = request(token)
-        with self._carrying(sent):
-            answer = await self._cluster.send(call, self._path + rest, body, expected, yields_on)
-        await self._past.get().answered(sent, answer["token"] if call.is_given else as_shown(answer["token"]), "list" in answer, call.in_doubt)
-        return answer
+        async def send(token: str, sent: int, yields_on: str | None = None) -> Json:
+            rest, body = request(token)
+            with self._carrying(sent):
+                return await self._cluster.send(call, self._path + rest, body, expected, yields_on)
+
+        async def take(answer: Json, sent: int, is_trial: bool = False) -> Json:
+            token = answer["token"] if call.is_given else as_shown(answer["token"])
+            await past.answered(sent, token, "list" in answer, call.in_doubt, is_trial)
+            # A token that has come meanwhile may need the old copies. Another rescue must then have something to send.
+            is_needed = is_trial and not past.is_covered(sent, token) and past.log.answers() == answers
+            if call.kind == "ordered" and not call.is_given and not is_needed:
+                past.log.note_agreed(answers)
+            return answer
+
+        def is_outdated(sent: int) -> bool:
+            return sent < past.rescued_at and time.monotonic() < call.until
+
+        while True:
+            token, sent = await self._token_to_send(call)
+            try:
+                answer = await send(token, sent, yields_on="session_unreachable")
+            except Failed as failure:
+                if failure.code != "session_unreachable":
+                    raise
+                if is_outdated(sent):
+                    continue
+                stranded = failure
+                break
+            if call.kind == "read":
+                await past.let_trials_end()
+            if call.kind != "read" or not is_outdated(sent):
+                return await take(answer, sent)
+
+        rescue = Rescue(self._cluster, self._path, past, call, self._token_to_send, self._join)
+        copies = await rescue.run(sent)
+        if not (copies and copies.rescued) or time.monotonic() >= call.until:
+            if not (call.in_doubt or is_outdated(sent)):
+                raise stranded
+            token, sent = await self._token_to_send(call)
+            return await take(await send(token, sent), sent)
+        (token, sent), is_settled = copies.rescued, True
+        with past.trial():
+            try:
+                return await take(await send(token, sent), sent, is_trial=True)
+            except Failed as failure:
+                is_settled = failure.code == "session_unreachable"
+                raise
+            finally:
+                rescue.end(copies, is_settled)
 
     @contextmanager
     def _carrying(self, sent: int) -> Iterator[None]:
@@ -166,8 +199,6 @@ class Subject:
         except Failed as failure:
             if failure.code == "session_lost":
                 self._past.get().lose(sent)
-            if failure.code in ("session_unreachable", "behind"):
-                self._past.get().undo_rescue(sent)
             raise
 
     def _token_to_send(self, call: Call) -> Awaitable[tuple[str, int]]:

@@ -145,5 +145,6 @@ class Watch:
             if not (event := await events.next(patience, self._may_leave)):
                 continue
             self._was_served = True
+            await past.let_trials_end()
             if past.is_covered(self._covers, self._last_token, event["token"]):
                 return event

@@ -22,8 +22,8 @@ use trellis_client::api::{
     Error, Map, MapRequest, Request, Requests, Response, Responses, Shown, WatchRequest,
 };
 
-use crate::Front;
 use crate::plan::{Fate, least_id_millis};
+use crate::{Front, held};
 
 pub fn routes() -> Router<Front> {
     Router::new()
@@ -102,7 +102,8 @@ async fn serve(front: Front, channel: Channel, request: Request, fate: Fate) -> 
         let mut answers = ListsClient::new(channel).pipeline(requests).await.ok()?.into_inner();
         answers.message().await.ok()??.responses.pop()
     };
-    match (fate, fate.meet(asking).await) {
+    let is_error = |it: &Response| matches!(it.answer, Some(Answer::Error(_)));
+    match held::meet(&front, fate, asking, is_error).await {
         (Fate::Pass(_), Some(mut response)) => {
             let clocks = &front.plan().clocks;
             if response.unix_millis > 0 {
@@ -128,7 +129,7 @@ async fn serve(front: Front, channel: Channel, request: Request, fate: Fate) -> 
             let error = Error { unix_millis: least_id_millis(), ..Error::new(code, "said by the gateway") };
             Ok(Response { tag, answer: Some(Answer::Error(error)), ..Default::default() })
         }
-        _ => Err(own_status(fate)),
+        (fate, _) => Err(own_status(fate)),
     }
 }
 
@@ -193,6 +194,7 @@ fn describe(call: &mut Call) -> (&'static str, Value) {
         _ => ("other", json!({})),
     };
     fields["id"] = call.id().filter(|_| !call.asks_for_outcome()).into();
+    fields["list"] = call.list().into();
     fields["token"] = call.token_mut().as_str().into();
     (verb, fields)
 }

@@ -17,8 +17,8 @@ use hyper_util::rt::TokioExecutor;
 use serde_json::{Value, json};
 use trellis_client::api::{CLUSTER_HEADER, ErrorCode, REQUEST_HEADER, TIME_HEADER};
 
-use crate::Front;
 use crate::plan::{Fate, least_id_millis};
+use crate::{Front, held};
 
 pub fn routes() -> Router<Front> {
     let ping = async |State(front): State<Front>, head: Parts| {
@@ -65,8 +65,10 @@ async fn serve(
     }
     let body = if body.is_empty() { String::new() } else { fields.to_string() };
     let label = head.headers.get(REQUEST_HEADER).cloned();
+    fields["list"] = head.uri.path().split('/').nth(3).into();
     let fate = front.plan().fate_of(&front.node.name, &verb, fields);
-    let response = match (fate, fate.meet(ask(front.node.http.clone(), head, body)).await) {
+    let asking = ask(front.node.http.clone(), head, body);
+    let response = match held::meet(&front, fate, asking, |it| !it.status().is_success()).await {
         (Fate::Pass(_), Some(response)) if verb == "watch" => {
             let end = tokio::time::sleep(front.plan().life_of_watch());
             response.map(|events| Body::from_stream(events.into_data_stream().take_until(end)))

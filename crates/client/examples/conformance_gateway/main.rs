@@ -4,6 +4,7 @@
 //! lines of JSON, and answers each with one. `gateway.py` in the suite describes them.
 
 mod grpc;
+mod held;
 mod http;
 mod plan;
 
@@ -15,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
 
-use plan::Plan;
+use plan::{Fate, Plan};
 
 #[derive(Clone, Deserialize)]
 struct Node {
@@ -48,6 +49,8 @@ enum Order {
     DeviceLag(i64),
     NodeLead(String, i64),
     Log(()),
+    Forward(u64),
+    Reply(u64, String),
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -62,6 +65,8 @@ async fn main() {
             Order::Random { seed, share } => plan.lock().unwrap().draw_from(seed, share),
             Order::DeviceLag(millis) => plan.lock().unwrap().clocks.device_lag = millis,
             Order::NodeLead(node, millis) => _ = plan.lock().unwrap().clocks.node_leads.insert(node, millis),
+            Order::Forward(number) => plan.lock().unwrap().held.forward(number),
+            Order::Reply(number, fate) => plan.lock().unwrap().held.reply(number, Fate::named(&fate)),
             Order::Log(()) => answer = plan.lock().unwrap().take_log().into(),
         }
         println!("{answer}");

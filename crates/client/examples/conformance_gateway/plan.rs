@@ -10,6 +10,8 @@ use serde_json::Value;
 use trellis_client::api::ErrorCode;
 use uuid::Uuid;
 
+use crate::held::Held;
+
 const SLOW: Duration = Duration::from_millis(1200);
 const FAR: Duration = Duration::from_millis(250);
 const RANDOM_STEPS: [&str; 8] =
@@ -35,10 +37,12 @@ pub enum Fate {
     Node(ErrorCode, Duration),
     /// The gateway refuses the id for its age, and names a time that it would take.
     Aged(ErrorCode),
+    /// It waits for [orders](crate::held) under this number.
+    Held(u64),
 }
 
 impl Fate {
-    fn named(name: &str) -> Self {
+    pub fn named(name: &str) -> Self {
         let code = |name| ErrorCode::from_name(name).unwrap_or_else(|| panic!("no fate is called {name}"));
         match (name, name.split_once('-')) {
             ("pass", _) => Self::Pass(Duration::ZERO),
@@ -98,6 +102,7 @@ pub struct Plan {
     random: Option<(SmallRng, f64)>,
     log: Vec<Value>,
     pub clocks: Clocks,
+    pub held: Held,
 }
 
 impl Plan {
@@ -116,7 +121,12 @@ impl Plan {
     }
 
     /// Notes the request. A script is about the calls that a test makes, so it lets joins of tokens pass.
+    /// The script `held…` is for all requests but watches.
     pub fn fate_of(&mut self, node: &str, verb: &str, mut fields: Value) -> Fate {
+        (fields["node"], fields["verb"]) = (node.into(), verb.into());
+        if self.script.front().is_some_and(|step| step == "held…") {
+            return if verb == "watch" { Fate::Pass(Duration::ZERO) } else { self.held.hold(&fields) };
+        }
         let name = match (&mut self.random, self.script.front()) {
             (Some((random, share)), _) => {
                 let step = RANDOM_STEPS.choose(random).filter(|_| random.random_bool(*share));
@@ -128,7 +138,7 @@ impl Plan {
         };
         let name = name.unwrap_or_else(|| "pass".into());
         let fate = Fate::named(&name);
-        (fields["node"], fields["verb"], fields["fate"]) = (node.into(), verb.into(), name.into());
+        fields["fate"] = name.into();
         self.log.push(fields);
         fate
     }

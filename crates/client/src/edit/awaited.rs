@@ -39,7 +39,8 @@ pub(super) async fn complete(session: &Session, edit: &mut Call, deadline: Insta
         // An increase takes nothing, so it is not refused. It may then be concurrent with the queued decrease.
         call::set_after(edit, call::after(edit).iter().filter(|id| *id != QUEUED).cloned().collect());
     } else if lacks_ids(edit) {
-        let why = "this edit had waited for an outbox that this client does not have open; read the list, and decide again";
+        let why =
+            "this client cannot tell which edits this one had waited for; read the list, and decide again";
         return Err(Error::new(ErrorCode::StaleToken, why));
     }
     session.past.log().unanswered.amend(edit);

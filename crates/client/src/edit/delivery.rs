@@ -88,6 +88,7 @@ async fn send_aside(
         Err(error) => return Some(error.last().code()),
     };
     terms.trail.link = ended.trail.link;
+    session.past.log().note_repeat(ended.call.id().unwrap_or_default(), call::token_of(&answer));
     // In a rescue, its token would need what is out of reach.
     if !is_of_rescue {
         note_aside(session, ended.call, call::token_of(&answer)).await;

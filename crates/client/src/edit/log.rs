@@ -12,7 +12,7 @@ use crate::parts::{run_of, sees_nothing};
 use crate::terms::Generation;
 use crate::{CallExt, call};
 
-pub(crate) const MAX_ANSWERED: usize = 10_000;
+const MAX_ANSWERED: usize = 10_000;
 const MAX_KEPT_TOKENS: usize = 64;
 const MAX_AGREED: usize = 256;
 const MAX_RUNS: usize = 8;
@@ -27,6 +27,10 @@ pub(crate) struct Log {
     /// Besides what an outbox has queued.
     pub may_have_edited: bool,
     pub was_resent: bool,
+    /// What a rescue has done so far holds only until this changes.
+    pub rescues_ended: u64,
+    /// It still has every edit that the session has seen since this answer.
+    pub forgotten_until: u64,
     /// It was opened with a token, so a replay must take its agreed edits however many they are.
     pub is_resumed: bool,
     /// By the caller's wish.
@@ -43,7 +47,6 @@ pub(crate) struct Log {
     kept: Vec<(u64, String)>,
     /// Up to this answer even `kept` has had no room, so nothing is resent until a majority has those edits.
     unknown_until: Option<u64>,
-    copies: (String, HashMap<String, String>),
 }
 
 #[derive(Clone)]
@@ -63,7 +66,7 @@ pub(crate) struct Answered {
     /// A queued edit has seen what the session had by this answer, though its token may need less.
     pub saw: u64,
     /// Of its latest repeats. What a node notes for those is no other session's edit either.
-    pub runs: Vec<String>,
+    runs: Vec<String>,
     /// A rescue must leave the token that it was sent with covered.
     keeps_its_token: bool,
 }
@@ -95,10 +98,8 @@ impl Log {
         if !is_aside && let Some(known) = self.unanswered.remove(entry.id()) {
             entry.knew = entry.knew.max(known.entry.knew);
         }
-        if let Some(at) = self.index_of(entry.id()) {
-            let runs = &mut self.answered[at].runs;
-            runs.extend(run_of(token));
-            runs.drain(..runs.len().saturating_sub(MAX_RUNS));
+        if self.numbers.contains_key(entry.id()) {
+            self.note_repeat(entry.id(), token);
         } else {
             self.answers += 1;
             self.numbers.insert(entry.id().into(), self.answers);
@@ -118,8 +119,26 @@ impl Log {
         {
             self.numbers.remove(oldest.entry.id());
             self.kept.retain(|(number, _)| *number > oldest.entry.knew);
+            self.forgotten_until = self.forgotten_until.max(oldest.seen_at.unwrap_or(0));
             self.keep(oldest.number, oldest.token);
         }
+    }
+
+    pub fn note_repeat(&mut self, id: &str, token: &str) {
+        if let Some(at) = self.index_of(id) {
+            let runs = &mut self.answered[at].runs;
+            runs.extend(run_of(token));
+            runs.drain(..runs.len().saturating_sub(MAX_RUNS));
+        }
+    }
+
+    /// Of its answered edits. After a rescue, a prepared edit's token may still need the first copies of agreed ones.
+    pub fn runs(&self, was_rescued: bool) -> Vec<String> {
+        let agreed = self.agreed.iter().rev().take(if was_rescued { MAX_AGREED } else { 0 });
+        agreed
+            .chain(&self.answered)
+            .flat_map(|it| run_of(&it.token).into_iter().chain(it.runs.clone()))
+            .collect()
     }
 
     pub fn note_resumed(&mut self, token: &str, covered: &str) {
@@ -146,14 +165,6 @@ impl Log {
         self.unknown_until
             .is_none()
             .then(|| (ordered.filter_map(|id| self.answered(&id)).cloned().collect(), kept.collect()))
-    }
-
-    /// The tokens of the new copies so far, by id. A rescue that has run out of time goes on from these.
-    pub fn copies_under(&mut self, token: &str) -> &mut HashMap<String, String> {
-        if self.copies.0 != token {
-            self.copies = (token.into(), HashMap::new());
-        }
-        &mut self.copies.1
     }
 
     /// The unanswered edit with this one's id, if a later one has named it and replaces it. It must never get another token.
@@ -200,6 +211,13 @@ impl Log {
         }
     }
 
+    /// For an edit that the session has had to name, and now sees by a list's token alone.
+    pub fn note_shown(&mut self, id: &str) {
+        self.unanswered.remove(id);
+        self.answers += 1;
+        self.forgotten_until = self.answers;
+    }
+
     pub fn note_saw(&mut self, id: &str, saw: u64) {
         self.index_of(id).into_iter().for_each(|at| self.answered[at].saw = saw);
     }
@@ -213,10 +231,10 @@ impl Log {
     }
 
     /// The latest first.
-    pub fn answers_about(&self, edit: &Call) -> impl Iterator<Item = &str> {
+    pub fn answers_about(&self, edit: &Call, since: u64) -> impl Iterator<Item = &str> {
         self.seen_about(super::items(edit))
             .rev()
-            .filter(|it| !only_undoes_a_decrease(edit, &it.entry.edit))
+            .filter(move |it| it.seen_at > Some(since) && !only_undoes_a_decrease(edit, &it.entry.edit))
             .map(|it| &*it.token)
     }
 
@@ -262,27 +280,35 @@ impl Log {
         Some((Call::clone(&entry.edit), doubt))
     }
 
-    /// An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name
-    /// and do not await.
+    /// An ordered operation has seen the answers up to this number, so those edits need never be sent again.
+    ///
+    /// An unanswered edit that they name is still to be named: the session has not seen it, and the majority may lack it.
     pub fn note_agreed(&mut self, answers: u64) {
         self.kept.retain(|(number, _)| *number > answers);
         self.was_resent = false;
+        self.rescues_ended += 1;
         self.unknown_until.take_if(|number| *number <= answers);
         for agreed in self.answered.drain(..self.answered.partition_point(|it| it.number <= answers)) {
+            let edit = &agreed.entry.edit;
             self.numbers.remove(agreed.entry.id());
-            for id in
-                call::after(&agreed.entry.edit).iter().filter(|_| !call::awaits_after(&agreed.entry.edit))
-            {
-                self.unanswered.remove(id);
+            if agreed.seen_at.is_some() {
+                self.unanswered.remove(agreed.entry.id());
+            }
+            for id in call::after(edit).iter().filter(|_| !call::awaits_after(edit)) {
+                if self.unanswered.get(id).is_some_and(|it| it.is_refused) {
+                    self.unanswered.remove(id);
+                }
             }
             self.agreed.push_back(agreed);
         }
         let most = if self.is_resumed { MAX_ANSWERED } else { MAX_AGREED };
-        self.agreed.drain(..self.agreed.len().saturating_sub(most));
+        let forgotten = self.agreed.drain(..self.agreed.len().saturating_sub(most));
+        self.forgotten_until = forgotten.filter_map(|it| it.seen_at).fold(self.forgotten_until, u64::max);
     }
 
     pub fn clear(&mut self) {
         self.unanswered.clear();
+        self.rescues_ended += 1;
         (self.answered, self.agreed, self.numbers, self.kept, self.unknown_until) = Default::default();
     }
 }

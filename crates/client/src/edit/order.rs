@@ -31,7 +31,11 @@ impl Order {
             self.0.retain(|_, run| run.strong_count() > 0);
             self.0.reserve(self.0.len());
         }
-        let takes = call::takes(edit);
+        let takes = match call::takes(edit) {
+            // A prepared decrease may name one that is under way.
+            Takes::Part if !call::after(edit).is_empty() => Takes::All,
+            takes => takes,
+        };
         let join_run = |item| {
             let latest = self.0.entry(item).or_default();
             match Weak::<Run>::upgrade(latest) {

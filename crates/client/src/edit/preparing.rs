@@ -8,8 +8,9 @@ use trellis_api::{Error, ErrorCode};
 
 use super::first_copies::FirstCopy;
 use super::log::{Entry, Log};
+use super::replays::Limit;
 use super::sealed::Sealed;
-use super::sending::{bind, first_copy, if_known, see_repeats, token_of_replay};
+use super::sending::{bind, first_copy, if_known, limit_of, limit_of_replay, see_repeats, token_within};
 use super::unanswered::Unanswered;
 use super::under_way::UnderWay;
 use super::validity::is_valid;
@@ -37,8 +38,10 @@ pub(crate) fn prepare(session: &Session, mut edit: Call) -> Result<String, Error
         log.note_if_foreign(&edit, "");
         take_over_earlier(session, &mut log, &edit);
     } else {
-        let is_limited = bind_now(session, &log, &mut edit, terms.is_given, place)?;
-        knew = if is_limited { 0 } else { log.answers() };
+        see_repeats(session, &edit, terms.is_given);
+        let limit = limit_of_replay(session, &edit, terms.is_given);
+        bind_now(session, &log, &mut edit, limit.as_ref(), place)?;
+        knew = if limit.is_some() { 0 } else { log.answers() };
         call::limit_to_seen(&mut edit);
     }
     let cluster = session.client.cluster().id;
@@ -100,9 +103,13 @@ pub(super) fn adopt(session: &Session, log: &mut Log, entry: Entry, cluster: Str
 
 /// Keeps the calls that a prepared edit carries, in case a node lacks them.
 pub(crate) fn unpack(session: &Session, prepared: &mut Sealed) {
-    let mut log = session.past.log();
+    let (mut log, mut under_way) = (session.past.log(), None);
     for edit in carried::unpack(prepared) {
-        if edit.list() == &*session.list && !log.knows(edit.id().unwrap_or_default()) {
+        let id = edit.id().unwrap_or_default();
+        // A call that is under way enters the log when it ends, at its own place.
+        let under_way = under_way
+            .get_or_insert_with(|| HashSet::<String>::from_iter(log.under_way.values().map(|it| it.id())));
+        if edit.list() == &*session.list && !log.knows(id) && !under_way.contains(id) {
             if !log.knows(prepared.edit.id().unwrap_or_default()) {
                 log.note_if_foreign(&edit, "");
             }
@@ -112,36 +119,38 @@ pub(crate) fn unpack(session: &Session, prepared: &mut Sealed) {
     }
 }
 
-/// The copy that a call has sent, or else the one that it would send now. `None` unless a prepared edit names it.
-pub(super) fn sealed_now(session: &Session, log: &Log, call: &UnderWay) -> Result<Option<Call>, Error> {
-    let Some(mut edit) = call.if_named() else { return Ok(None) };
+/// The copy that a call has sent, or else the one that it would send now.
+pub(super) fn sealed_now(session: &Session, log: &Log, call: &UnderWay) -> Result<Call, Error> {
+    let mut edit = call.edit();
     if call.is_bound() {
-        return Ok(Some(edit));
+        return Ok(edit);
     }
     if let Some(first) = first_copy(session, log, &edit) {
-        return Ok(Some(Call::clone(&first.edit)));
+        return Ok(Call::clone(&first.edit));
     }
-    if !bind_now(session, log, &mut edit, call.is_given, call.place)? && session.past.has_seen() {
+    see_repeats(session, &edit, call.is_given);
+    let limit = limit_of(session, log, &edit, call);
+    bind_now(session, log, &mut edit, limit.as_ref(), call.place)?;
+    let has_seen = call.start.as_ref().map_or_else(|| session.past.has_seen(), |it| it.has_seen);
+    if has_seen && limit.is_none_or(|it| it.since.is_some()) {
         call::limit_to_seen(&mut edit);
     }
-    Ok(Some(edit))
+    Ok(edit)
 }
 
-/// Binds an edit that cannot wait for the calls before it. Says whether it may be a replay.
+/// Binds an edit that cannot wait for the calls before it.
 fn bind_now(
     session: &Session,
     log: &Log,
     edit: &mut Call,
-    is_given: bool,
+    limit: Option<&Limit>,
     place: u64,
-) -> Result<bool, Error> {
-    see_repeats(session, edit, is_given);
+) -> Result<(), Error> {
     let (latest, can_count) = (session.token(), is_valid(edit));
-    let limited = is_given.then(|| token_of_replay(session, log, edit, &latest)).flatten();
+    let limited = limit.map(|it| token_within(it, log, edit, &latest, String::new()));
     let earlier = log.under_way.range(..place).filter(|(_, it)| can_count && log.is_of_caller(it));
     let under_way = earlier.filter_map(|(_, it)| it.name_for(edit)).collect();
-    let is_limited = limited.is_some();
-    bind(log, edit, limited.unwrap_or(latest), place, under_way).map(|()| is_limited)
+    bind(log, edit, limited.unwrap_or(latest), place, under_way)
 }
 
 /// The plain calls that a prepared edit waits for.
@@ -149,9 +158,8 @@ fn unstored(session: &Session, log: &Log, edit: &Call) -> Result<Vec<Call>, Erro
     let (mut named, mut plain) =
         (HashSet::<String>::from_iter(call::after(edit).iter().cloned()), Vec::new());
     for call in log.under_way.values().rev().filter(|it| !it.is_sealed) {
-        if call.if_named().is_some_and(|it| named.contains(it.id().unwrap_or_default()))
-            && let Some(earlier) = sealed_now(session, log, call)?
-        {
+        if call.is_named() && named.contains(&call.id()) {
+            let earlier = sealed_now(session, log, call)?;
             named.extend(call::after(&earlier).iter().cloned());
             plain.push(earlier);
         }

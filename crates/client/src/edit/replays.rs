@@ -24,6 +24,8 @@ pub(crate) struct Limit {
     pub sight: String,
     /// It may as well be a new decision, which has seen more.
     pub is_unclear: bool,
+    /// The sight has the session's own edits up to this answer. A replay's has none for sure.
+    pub since: Option<u64>,
 }
 
 /// What the session had seen before a new edit made it see the answers to repeats.
@@ -110,10 +112,10 @@ impl Replays {
             return None;
         }
         if !self.stored.is_empty() && self.has_seen_more && clock.predates(id, &self.opened) {
-            return Some(Limit { sight: self.stored.clone(), is_unclear: true });
+            return Some(Limit { sight: self.stored.clone(), is_unclear: true, since: None });
         }
         let before = self.before.as_ref().filter(|it| clock.predates(id, &it.last))?;
-        Some(Limit { sight: before.sight.clone(), is_unclear: !self.is_replay(id, clock) })
+        Some(Limit { sight: before.sight.clone(), is_unclear: !self.is_replay(id, clock), since: None })
     }
 
     pub fn is_decided_anew(&self, id: &str) -> bool {

@@ -2,8 +2,11 @@
 //!
 //! It sends each again with `answered`, and so gets tokens in which the new copies stand for the old. Those still cover
 //! what it has read, so it stays stranded if it has seen another's edit that is out of reach.
+//!
+//! A rescue leaves the session's tokens alone: only the stranded calls carry the new ones. The session moves to the
+//! majority with such a call's answer, and otherwise stays where it was.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use futures_util::future::{join_all, try_join_all};
 use trellis_api::ErrorCode;
@@ -15,98 +18,187 @@ use super::log::Answered;
 use super::unanswered::MAX_AFTER;
 use crate::clock::parse_id;
 use crate::parts::{
-    MAYBE, as_foreign, edit_of, is_foreign, joined, needs_nothing, needs_of, run_of, sees_nothing, sight_of,
-    whole,
+    MAYBE, as_foreign, edit_of, is_foreign, joined, needs_nothing, needs_of, sees_nothing, sight_of, whole,
 };
+use crate::past::MAX_TOKENS_SENT;
 use crate::terms::Terms;
-use crate::{Session, call};
+use crate::{Sent, Session, call};
 
 const MAX_ROUNDS: usize = 3;
 const SPREAD_MILLIS: i64 = 60_000;
 const MAX_TOGETHER: usize = 256;
 const MAX_RUNS_SENT: usize = 8;
+const MAX_JOINS_TOGETHER: usize = 8;
 
-/// Says whether the session has a new token. `terms` are those of the call that got `session_unreachable`.
-pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
-    for round in 0..MAX_ROUNDS {
-        let Ok((latest, sent)) = session.token_to_send(terms.deadline).await else { return round > 0 };
-        let Some(tokens) = resend_under(session, terms, latest).await else { return round > 0 };
-        // A token that has come meanwhile, as from a watch, still needs the old copies.
-        let is_done = session.past.is_covered(sent, "");
-        session.past.rescued(sent, &tokens);
-        if is_done {
-            break;
-        }
-    }
-    true
+/// How far a rescue has come. One that has run out of time goes on from here.
+#[derive(Default)]
+pub(crate) struct Copies {
+    /// The log's `rescues_ended` when it began.
+    number: u64,
+    /// The ids that `tokens` stand for, each with whether it has a new copy.
+    done: HashMap<String, bool>,
+    tokens: BTreeSet<String>,
+    /// The session's token when the last copy was made.
+    under: Option<String>,
+    rescued: Option<Rescued>,
 }
 
-/// Gives the tokens that stand for `latest`, if there are any.
-async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Option<String> {
-    let (answered, mut tokens) = session.past.log().to_resend()?;
-    let mut copies = session.past.log().copies_under(&latest).clone();
-    let removals = ByItem::of(answered.iter().filter(|it| call::takes(&it.entry.edit) == call::Takes::All));
-    let (resent, mut left): (Vec<_>, Vec<_>) =
-        answered.iter().partition(|old| copies.contains_key(old.entry.id()));
-    let needed = needed(&answered, &removals);
-    left.retain(|old| needed.contains(old.entry.id()));
-    if !session.past.log().was_resent {
-        // A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
-        let is_old = |it: &&Answered| {
-            parse_id(it.entry.id()).is_some_and(|id| session.client.clock.age_millis(id) > SPREAD_MILLIS)
-        };
-        let earlier = answered[..answered.len().saturating_sub(MAX_TOGETHER)].iter();
-        let spread = BTreeMap::from_iter(earlier.filter(is_old).map(|it| (it.number, it.token.clone())));
-        left.retain(|it| !spread.contains_key(&it.number));
-        tokens.extend(spread.into_values());
+/// A short text that stands for the session's tokens up to a mark.
+#[derive(Clone)]
+pub(crate) struct Rescued {
+    pub token: String,
+    pub sent: Sent,
+    number: u64,
+    is_long: bool,
+}
+
+impl Rescued {
+    /// After the call that has carried it. Only a long rescue is worth keeping, and only if the majority has not judged it.
+    pub fn end(&self, session: &Session, is_settled: bool) {
+        if is_settled || !self.is_long {
+            end(session, self.number);
+        }
     }
-    let beside = joined([latest.clone(), runs_of(session, terms, &answered).await?]);
-    let mut resent = ByItem::of(resent);
-    while !left.is_empty() {
-        let together = take_independent(&mut left);
-        let sent_again = together.iter().map(|old| copy_of(old, &resent, &beside));
-        let ends = join_all(sent_again.map(|copy| deliver(session, copy, terms.aside(None)))).await;
-        for (old, ended) in together.into_iter().zip(ends) {
-            match ended.result {
-                Ok(answer) => {
-                    let needs = if is_foreign(&old.token) { as_foreign } else { needs_of };
-                    let token = match call::token_of(&answer) {
-                        token if old.seen_at.is_none() => needs(token),
-                        token if sees_nothing(&old.token) => joined([needs(token), edit_of(token)]),
-                        token => token.into(),
-                    };
-                    copies.insert(old.entry.id().into(), token);
-                    resent.add(old);
-                }
-                // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-                Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
-                    if !is_replaced(old, &removals) {
-                        copies.insert(old.entry.id().into(), old.token.clone());
-                    }
-                }
-                Err(_) => {
-                    *session.past.log().copies_under(&latest) = copies;
-                    return None;
+}
+
+fn end(session: &Session, number: u64) {
+    let mut log = session.past.log();
+    log.rescues_ended = log.rescues_ended.max(number + 1);
+    // Whoever has the lock will find its copies outdated.
+    if let Ok(mut copies) = session.past.rescue.try_lock() {
+        copies.take_if(|it| it.number == number);
+    }
+}
+
+/// Sends the session's edits to the node that has refused the call with these `terms`, unless another call has just done so.
+/// What it gives stands for the session's tokens, at least up to the mark `needed`.
+pub(crate) async fn rescue(session: &Session, terms: &Terms, needed: Sent) -> Option<Rescued> {
+    let mut copies = tokio::time::timeout_at(terms.deadline.into(), session.past.rescue.lock()).await.ok()?;
+    let number = session.past.log().rescues_ended;
+    copies.take_if(|it| it.number != number);
+    let copies = copies.get_or_insert_with(|| Box::new(Copies { number, ..Copies::default() }));
+    if copies.rescued.as_ref().is_none_or(|it| it.sent < needed) {
+        copies.catch_up(session, terms).await;
+    }
+    copies.rescued.clone().filter(|it| it.sent >= needed)
+}
+
+impl Copies {
+    async fn catch_up(&mut self, session: &Session, terms: &Terms) -> Option<()> {
+        for _ in 0..MAX_ROUNDS {
+            let (latest, sent) = session.token_to_send(terms.deadline).await.ok()?;
+            if !self.resend_under(session, terms, latest).await? {
+                end(session, self.number);
+                break;
+            }
+            self.shorten(session, terms).await?;
+            let (token, is_long) = (joined(self.tokens.iter().cloned()), self.done.len() > MAX_TOGETHER);
+            self.rescued = Some(Rescued { token, sent, number: self.number, is_long });
+            // A token that has come meanwhile, as from a watch, still needs the old copies.
+            if session.past.is_covered(sent, "") {
+                break;
+            }
+        }
+        Some(())
+    }
+
+    /// Says whether the tokens now stand for `latest`. Only that of a new copy covers what the session has read.
+    async fn resend_under(&mut self, session: &Session, terms: &Terms, latest: String) -> Option<bool> {
+        let is_current = self.under.as_ref() == Some(&latest);
+        if !is_current && self.done.len() <= MAX_TOGETHER {
+            (self.done, self.tokens) = Default::default();
+        }
+        let (answered, kept) = session.past.log().to_resend()?;
+        let removals =
+            ByItem::of(answered.iter().filter(|it| call::takes(&it.entry.edit) == call::Takes::All));
+        if !session.past.log().was_resent {
+            // A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
+            for old in &answered[..answered.len().saturating_sub(MAX_TOGETHER)] {
+                let age = parse_id(old.entry.id()).map_or(0, |id| session.client.clock.age_millis(id));
+                if age > SPREAD_MILLIS && !self.done.contains_key(old.entry.id()) {
+                    self.note(old, old.token.clone(), false);
                 }
             }
         }
+        let mut copied =
+            Vec::from_iter(answered.iter().filter(|it| self.done.get(it.entry.id()) == Some(&true)));
+        let needed = needed(&answered, &removals);
+        let is_left =
+            |it: &&Answered| needed.contains(it.entry.id()) && !self.done.contains_key(it.entry.id());
+        let mut left = Vec::from_iter(answered.iter().filter(is_left));
+        if left.is_empty() && !is_current {
+            left.extend(copied.pop());
+        }
+        let runs = if left.is_empty() { String::new() } else { runs_of(session, terms).await? };
+        let (mut resent, beside) = (ByItem::of(copied), joined([latest.clone(), runs]));
+        while !left.is_empty() {
+            let (together, mut has_failed) = (take_independent(&mut left), false);
+            let sent_again = together.iter().map(|old| copy_of(old, &resent, &beside));
+            let ends = join_all(sent_again.map(|copy| deliver(session, copy, terms.aside(None)))).await;
+            for (old, ended) in together.into_iter().zip(ends) {
+                match ended.result {
+                    Ok(answer) => {
+                        let token = token_of_copy(old, call::token_of(&answer));
+                        if token != old.token {
+                            self.under = Some(latest.clone());
+                        }
+                        self.note(old, token, true);
+                        resent.add(old);
+                    }
+                    // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
+                    Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
+                        if !is_replaced(old, &removals) {
+                            self.note(old, old.token.clone(), false);
+                        }
+                    }
+                    Err(_) => has_failed = true,
+                }
+            }
+            if has_failed {
+                return None;
+            }
+        }
+        session.past.log().was_resent = true;
+        self.tokens.extend(kept);
+        self.tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));
+        Some(self.under == Some(latest))
     }
-    session.past.log().copies_under(&latest).clear();
-    session.past.log().was_resent = true;
-    // Only the token of a new copy covers what the session has read.
-    let has_new_copy =
-        answered.iter().any(|old| copies.get(old.entry.id()).is_some_and(|it| *it != old.token));
-    has_new_copy.then(|| {
-        tokens.extend(copies.into_values());
-        tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));
-        joined(tokens)
-    })
+
+    fn note(&mut self, old: &Answered, token: String, is_copy: bool) {
+        self.done.insert(old.entry.id().into(), is_copy);
+        self.tokens.insert(token);
+    }
+
+    /// Each piece's join takes its place at once, since another may run out of time.
+    async fn shorten(&mut self, session: &Session, terms: &Terms) -> Option<()> {
+        while self.tokens.len() > MAX_TOKENS_SENT {
+            let some = Vec::from_iter(self.tokens.iter().take(MAX_JOINS_TOGETHER * MAX_TOGETHER).cloned());
+            let join = |piece: &[String]| session.join(joined(piece.iter().cloned()), terms.deadline);
+            let ends = join_all(some.chunks(MAX_TOGETHER).map(join)).await;
+            for (piece, _) in some.chunks(MAX_TOGETHER).zip(&ends).filter(|it| it.1.is_ok()) {
+                piece.iter().for_each(|old| _ = self.tokens.remove(old));
+            }
+            self.tokens.extend(ends.iter().flatten().cloned());
+            ends.iter().all(Result::is_ok).then_some(())?;
+        }
+        Some(())
+    }
+}
+
+/// The session sees as much of it as of the first answer.
+fn token_of_copy(old: &Answered, answer: &str) -> String {
+    let needs = if is_foreign(&old.token) { as_foreign } else { needs_of };
+    match old.seen_at {
+        None => needs(answer),
+        Some(_) if sees_nothing(&old.token) => joined([needs(answer), edit_of(answer)]),
+        Some(_) => answer.into(),
+    }
 }
 
 /// A list that overtook an edit's answer has shown it as another's. By these a node lets go of it all the same.
-async fn runs_of(session: &Session, terms: &Terms, answered: &[Answered]) -> Option<String> {
-    let mut runs =
-        Vec::from_iter(answered.iter().flat_map(|it| run_of(&it.token).into_iter().chain(it.runs.clone())));
+async fn runs_of(session: &Session, terms: &Terms) -> Option<String> {
+    let was_rescued = session.past.was_rescued_since(Sent::default());
+    let mut runs = session.past.log().runs(was_rescued);
     while runs.len() > MAX_RUNS_SENT {
         let joins = runs.chunks(MAX_TOGETHER).map(|part| session.join(part.join(","), terms.deadline));
         runs = try_join_all(joins).await.ok()?;

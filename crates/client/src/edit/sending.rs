@@ -13,13 +13,15 @@ use super::effects::undoes_a_decrease;
 use super::first_copies::FirstCopy;
 use super::log::{Entry, Log};
 use super::preparing::{adopt, sealed_now};
+use super::replays::Limit;
 use super::unanswered::{MAX_AFTER, Unanswered};
 use super::under_way::UnderWay;
+use super::validity::is_valid;
 use super::{awaited, sealed};
 use crate::backlog::Ahead;
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
-use crate::parts::{edit_of, joined, maybe_of, needs_of, without_maybe};
+use crate::parts::{edit_of, joined, maybe_of, needs_of, sight_of, without_maybe};
 use crate::terms::Terms;
 use crate::{CallExt, Error, Sent, Session};
 
@@ -79,22 +81,41 @@ pub(super) fn see_repeats(session: &Session, edit: &Call, is_given: bool) {
     }
 }
 
-/// The token for an edit under the caller's id, if that may be a replay.
-pub(super) fn token_of_replay(session: &Session, log: &Log, edit: &Call, latest: &str) -> Option<String> {
-    let id = edit.id().filter(|_| call::takes(edit) != Takes::Nothing)?;
-    let limit = session.past.replays(|it| it.limit(id, &session.client.clock))?;
-    let mut own = log.answers_about(edit).map(edit_of);
-    let sure = joined([limit.sight, needs_of(latest)].into_iter().chain(own.by_ref().take(MAX_OWN_SEEN)));
-    Some(if limit.is_unclear || own.next().is_some() { joined([sure, maybe_of(latest)]) } else { sure })
+pub(super) fn limit_of_replay(session: &Session, edit: &Call, is_given: bool) -> Option<Limit> {
+    let id = edit.id().filter(|_| is_given && call::takes(edit) != Takes::Nothing)?;
+    session.past.replays(|it| it.limit(id, &session.client.clock))
 }
 
-/// Tokens for the session's own edits that a replay has no room for.
-async fn join_older(session: &Session, edit: &Call, deadline: Instant) -> Result<String, Error> {
-    let id = edit.id().filter(|_| call::takes(edit) != Takes::Nothing);
-    if id.and_then(|id| session.past.replays(|it| it.limit(id, &session.client.clock))).is_none() {
-        return Ok(String::new());
-    }
-    let older = Vec::from_iter(session.past.log().answers_about(edit).skip(MAX_OWN_SEEN).map(edit_of));
+/// What a call may take, if its session has seen more by now.
+pub(super) fn limit_of(session: &Session, log: &Log, edit: &Call, call: &UnderWay) -> Option<Limit> {
+    limit_of_replay(session, edit, call.is_given).or_else(|| {
+        let start = call.start.as_ref().filter(|it| it.showings != session.past.showings())?;
+        let is_unclear = log.forgotten_until > start.answers;
+        Some(Limit { sight: sight_of(&start.token), is_unclear, since: Some(start.answers) })
+    })
+}
+
+/// It needs all that the session does, and has seen just the limit and the session's own edits.
+pub(super) fn token_within(limit: &Limit, log: &Log, edit: &Call, latest: &str, older: String) -> String {
+    let mut own = log.answers_about(edit, limit.since.unwrap_or(0)).map(edit_of);
+    let sure =
+        joined([limit.sight.clone(), needs_of(latest)].into_iter().chain(own.by_ref().take(MAX_OWN_SEEN)));
+    let lacks_own = own.next().is_some() && (older.is_empty() || limit.since.is_none());
+    joined([sure, if limit.is_unclear || lacks_own { maybe_of(latest) } else { String::new() }, older])
+}
+
+/// Tokens for the session's own edits that such a token has no room for.
+async fn join_older(
+    session: &Session,
+    edit: &Call,
+    call: &UnderWay,
+    deadline: Instant,
+) -> Result<String, Error> {
+    let older = {
+        let log = session.past.log();
+        let Some(limit) = limit_of(session, &log, edit, call) else { return Ok(String::new()) };
+        Vec::from_iter(log.answers_about(edit, limit.since.unwrap_or(0)).skip(MAX_OWN_SEEN).map(edit_of))
+    };
     let joins = older.chunks(MAX_OWN_SEEN).map(|part| session.join(joined(part.iter().cloned()), deadline));
     try_join_all(joins).await.map(joined)
 }
@@ -109,13 +130,13 @@ pub(crate) enum Kind {
 
 /// The token of a call that must wait, and the session's earlier edits which that does not cover.
 #[derive(Default)]
-struct Start {
+struct Earlier {
     token: String,
     unanswered: Vec<String>,
     under_way: Vec<Arc<UnderWay>>,
 }
 
-impl Start {
+impl Earlier {
     fn of(session: &Session, edit: &Call, call: &UnderWay) -> Self {
         see_repeats(session, edit, call.is_given);
         let (log, items) = (session.past.log(), super::items(edit));
@@ -144,21 +165,28 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
     let id = edit.id().unwrap_or_default().to_owned();
     let (under_way, turn, ahead) = {
         let mut log = session.past.log();
+        let takes_only_seen = terms.is_given || call::is_only_seen(&edit);
+        let start = (!is_sealed && call::takes(&edit) != Takes::Nothing && takes_only_seen).then(|| {
+            see_repeats(&session, &edit, terms.is_given);
+            session.past.start(&log)
+        });
         let under_way = Arc::new(UnderWay::new(
             edit.clone(),
             log.unanswered.next_place(),
             is_sealed,
             terms.is_given,
             is_queued.then(|| id.clone()),
+            start,
         ));
         log.under_way.insert(under_way.place, under_way.clone());
         let ahead = if is_sealed { Ahead::default() } else { session.past.backlog(|it| it.ahead_of(&edit)) };
         (under_way, (!is_queued).then(|| session.past.join_order(&edit)), ahead)
     };
     let (place, terms) = (under_way.place, Terms { under_way: Some(under_way.clone()), ..terms });
-    let start = if ahead.is_empty() { Start::default() } else { Start::of(&session, &edit, &under_way) };
+    let earlier =
+        if ahead.is_empty() { Earlier::default() } else { Earlier::of(&session, &edit, &under_way) };
     let ends = ahead.ends();
-    let (joining, deadline) = (session.clone(), terms.deadline);
+    let (joining, deadline, cluster) = (session.clone(), terms.deadline, terms.cluster.clone());
     // The session must learn what became of the edit even if the caller stops waiting for it.
     let task = client.runtime.spawn(async move {
         if let Some(turn) = &turn {
@@ -170,8 +198,10 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
                 let error = error.under_given_id(edit.id().unwrap_or_default());
                 // Its repeat must not take what the session sees later.
                 let mut log = session.past.log();
-                let (answered, own) = (start.answered_since(&log), start.token);
-                let token = token_of_replay(&session, &log, &edit, &own).unwrap_or_else(|| own.clone());
+                let (answered, own) = (earlier.answered_since(&log), earlier.token);
+                let limit = limit_of_replay(&session, &edit, true);
+                let token =
+                    limit.map_or(own.clone(), |it| token_within(&it, &log, &edit, &own, String::new()));
                 let is_first = first_copy(&session, &log, &edit).is_none();
                 if is_first && bind(&log, &mut edit, token, place, answered).is_ok() {
                     session.client.first_copies().remember_behind(edit.clone(), ends);
@@ -196,7 +226,7 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
         };
         let mut log = session.past.log();
         log.under_way.remove(&place);
-        let result = result.map_err(|error| keep_if_named(&session, &mut log, &under_way, error));
+        let result = result.map_err(|error| keep_for_later(&session, &mut log, &under_way, cluster, error));
         if let Err(Error::Unknown { id, .. }) = &result
             && !is_sealed
             && log.unanswered.get(id).is_some()
@@ -213,19 +243,43 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
     Ok(answer)
 }
 
-/// A call may have failed without a trace, though a prepared edit waits for it. It may yet be sent for that one's sake.
-fn keep_if_named(session: &Session, log: &mut Log, call: &UnderWay, error: Error) -> Error {
-    let Some(edit) =
-        sealed_now(session, log, call).ok().flatten().filter(|it| !log.knows(it.id().unwrap_or_default()))
-    else {
+/// A call may have failed without a trace, though its caller may repeat it or a prepared edit waits for it.
+/// It may yet be sent for that one's sake.
+fn keep_for_later(
+    session: &Session,
+    log: &mut Log,
+    call: &UnderWay,
+    cluster: Option<Arc<str>>,
+    error: Error,
+) -> Error {
+    let is_void = matches!(error.last().code(), ErrorCode::IdReused | ErrorCode::SessionLost);
+    let is_open = call.is_given && !call.has_left() && call.queued_as.is_none() && !is_void;
+    if !(call.is_named() || is_open && is_valid(&call.edit())) {
         return error;
-    };
-    let error = error.under_given_id(edit.id().unwrap_or_default());
+    }
+    let cluster = cluster.or_else(|| first_copy(session, log, &call.edit())?.cluster);
+    // Later edits would take it with them to this cluster.
+    if !call.is_named() && cluster.as_deref().is_some_and(|it| it != session.client.cluster().id) {
+        return error;
+    }
+    let was_refused = matches!(error, Error::Refused(_));
+    let error = error.under_given_id(&call.id());
+    if log.knows(&call.id()) {
+        return if was_refused { handing_over(session, error, session.token(), None) } else { error };
+    }
+    let edit = sealed_now(session, log, call).ok().filter(is_valid).unwrap_or_else(|| {
+        // No request has room for what it follows. So its repeat is refused until the caller has read the list.
+        let mut edit = call.edit();
+        edit.token_mut().clear();
+        call::set_after(&mut edit, vec![awaited::QUEUED.into()]);
+        edit
+    });
     if call.is_given && call.is_bound() && call.queued_as.is_none() {
         log.note_if_foreign(&edit, &session.token());
     }
-    let first = FirstCopy { edit: edit.clone().into(), cluster: None };
-    adopt(session, log, Entry { edit: edit.into(), knew: 0 }, session.client.cluster().id, call.place);
+    let first = FirstCopy { edit: edit.clone().into(), cluster };
+    let cluster = first.cluster.as_deref().map_or_else(|| session.client.cluster().id, String::from);
+    adopt(session, log, Entry { edit: edit.into(), knew: 0 }, cluster, call.place);
     handing_over(session, error, session.token(), Some(first))
 }
 
@@ -282,21 +336,25 @@ async fn send(
             make_room(session, &edit, &terms, place).await?;
             see_repeats(session, &edit, terms.is_given);
         }
-        let older = match terms.is_given && !is_sealed {
-            true => join_older(session, &edit, terms.deadline).await?,
-            false => String::new(),
+        let new = under_way.as_deref().filter(|_| !is_sealed);
+        let older = match new {
+            Some(call) => join_older(session, &edit, call, terms.deadline).await?,
+            None => String::new(),
         };
-        let knew = if is_sealed { 0 } else { session.past.log().answers() };
-        let mut has_seen = !is_sealed && session.past.has_seen();
+        let mut knew = if is_sealed { 0 } else { session.past.log().answers() };
+        let mut has_seen =
+            new.is_some_and(|it| it.start.as_ref().map_or_else(|| session.past.has_seen(), |it| it.has_seen));
         let (mut own, sent) = session.token_to_send(terms.deadline).await?;
         let log = session.past.log();
-        if !is_sealed {
-            let limited = terms.is_given.then(|| token_of_replay(session, &log, &edit, &own)).flatten();
-            let limited = limited.map(|it| joined([it, older]));
-            if let Some(limited) = &limited {
-                (own, has_seen, sees_less) = (without_maybe(limited), false, true);
+        if let Some(call) = new {
+            let mut token = own.clone();
+            if let Some(limit) = limit_of(session, &log, &edit, call) {
+                token = token_within(&limit, &log, &edit, &own, older);
+                (own, sees_less) = (without_maybe(&token), true);
+                if limit.since.is_none() {
+                    (knew, has_seen) = (0, false);
+                }
             }
-            let token = limited.unwrap_or_else(|| own.clone());
             bind(&log, &mut edit, token, place, Vec::new()).map_err(Error::Refused)?;
         }
         terms.under_way.iter().for_each(|it| it.note_bound(as_repeated(&edit, has_seen)));
@@ -312,7 +370,6 @@ async fn send(
         Err(error) => return Err(error),
     };
     terms.has_seen = has_seen;
-    let knew = if sees_less { 0 } else { knew };
     let is_foreign = is_sealed && queued.is_none() && session.past.log().note_if_foreign(&edit, &own);
     // An answer stands only for the tokens that its request carried.
     let sent = if !is_sealed || edit.token() == own { sent } else { Sent::default() };
@@ -322,7 +379,7 @@ async fn send(
             call::limit_to_seen(&mut edit);
             let (edit, token) = (Arc::new(edit), call::token_of(&answer));
             if !is_sealed && !sees_less && edit.token() != own {
-                session.past.replays(|it| it.note_answer(token, false, false));
+                session.past.note_refreshed(token);
             }
             if call::takes(&edit) != Takes::Nothing {
                 session.client.first_copies().remember(edit.clone(), cluster);

@@ -7,6 +7,7 @@ use trellis_api::request::Call;
 use super::validity::is_valid;
 use crate::CallExt;
 use crate::call::{self, Takes};
+use crate::past::Start;
 
 pub(crate) struct UnderWay {
     /// In its session's order.
@@ -16,6 +17,8 @@ pub(crate) struct UnderWay {
     pub is_given: bool,
     /// The id of an edit that an outbox sends.
     pub queued_as: Option<String>,
+    /// Of an edit that may take only what its session had seen at the call.
+    pub start: Option<Start>,
     state: Mutex<State>,
 }
 
@@ -23,16 +26,26 @@ struct State {
     edit: Call,
     is_named: bool,
     is_bound: bool,
+    /// It has got as far as its first attempt.
+    has_left: bool,
 }
 
 impl UnderWay {
-    pub fn new(edit: Call, place: u64, is_sealed: bool, is_given: bool, queued_as: Option<String>) -> Self {
+    pub fn new(
+        edit: Call,
+        place: u64,
+        is_sealed: bool,
+        is_given: bool,
+        queued_as: Option<String>,
+        start: Option<Start>,
+    ) -> Self {
         Self {
             place,
             is_sealed,
             is_given,
             queued_as,
-            state: Mutex::new(State { edit, is_named: false, is_bound: is_sealed }),
+            start,
+            state: Mutex::new(State { edit, is_named: false, is_bound: is_sealed, has_left: false }),
         }
     }
 
@@ -73,7 +86,11 @@ impl UnderWay {
     /// It has got its token, and this is what its repeats say.
     pub fn note_bound(&self, copy: Call) {
         let mut state = self.state();
-        (state.edit, state.is_bound) = (copy, true);
+        (state.edit, state.is_bound, state.has_left) = (copy, true, true);
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.state().has_left
     }
 
     pub fn is_bound(&self) -> bool {
@@ -81,9 +98,8 @@ impl UnderWay {
     }
 
     /// As it was called or bound, under its present id.
-    pub fn if_named(&self) -> Option<Call> {
-        let State { edit, is_named, .. } = &*self.state();
-        is_named.then(|| edit.clone())
+    pub fn edit(&self) -> Call {
+        self.state().edit.clone()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
