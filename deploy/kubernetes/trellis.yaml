@@ -5,11 +5,15 @@ metadata:
   name: trellis
   namespace: trellis
 data:
+  withdrawals.toml: |
+    signing_keys = [0]
+    withdrawn = []
   trellis.toml: |
     cluster = "basketline"
     # Below the volume's root, whose owner and mode belong to the kubelet.
     data = "/var/lib/trellis/data"
     secret_file = "/etc/trellis/certs/secret"
+    withdrawals_file = "/etc/trellis/config/withdrawals.toml"
     memory_mib = 2048
     threads = 2
     drain_s = 7

@@ -558,6 +558,10 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A prepared edit waited for a call that had died with its process](prepared-edit-waited-for-a-dead-call.md)
 - [A snapshot carried a vote into a later term](snapshot-carried-a-vote-forward.md)
 - [A leader that had been suspended shortened a timed claim](suspended-leader-shortened-a-claim.md)
+- [A withdrawn admin credential went on working through a request that it had begun](ended-admin-kept-its-open-requests.md)
+- [A withdrawn credential's idle pipelines kept its household out](ended-credential-kept-its-household-out.md)
+- [A mistake in the withdrawals file put a key in the log](mistaken-withdrawal-logged-the-secret.md)
+- [A withdrawal by the manual withdrew nothing](fingerprint-of-a-header.md)
 - [A call that timed out behind the outbox left no trace in its session](waiting-call-left-no-trace.md)
 - [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
 - [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)

@@ -90,10 +90,10 @@ pub fn cert(CertArgs { command, dir }: CertArgs) -> Result<()> {
 
 pub fn credential(args: CredentialArgs) -> Result<()> {
     if args.fingerprint {
-        let fingerprint =
-            Fingerprint::of(std::io::read_to_string(std::io::stdin())?.trim().trim_start_matches("Bearer "));
-        let Fingerprint(text) =
-            fingerprint.context("that is no credential; give one JSON Web Token on standard input")?;
+        let (Fingerprint(text), claims) = Fingerprint::of_saved(&std::io::read_to_string(std::io::stdin())?).context(
+            "that is no credential; give one JSON Web Token on standard input, bare or after `Authorization: Bearer`",
+        )?;
+        writeln!(std::io::stderr(), "The credential says {}", serde_json::Value::from(claims))?;
         return Ok(writeln!(std::io::stdout(), "{text}")?);
     }
     let secret = Secret::read(&args.secret_file)?;

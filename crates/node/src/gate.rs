@@ -8,6 +8,7 @@ use axum::http::{HeaderName, HeaderValue};
 use axum::response::Response;
 use trellis_api::Error;
 
+use crate::admission::Lease;
 use crate::errors;
 use crate::guard::{self, Caller};
 use crate::listener::Arrival;
@@ -50,6 +51,11 @@ impl Gate {
         response.headers_mut().insert(CLUSTER_HEADER, self.cluster.clone());
     }
 
+    /// See [`crate::listener::Service::unix_millis`].
+    pub fn unix_millis(&self) -> Option<u64> {
+        self.node.signer.is_some().then(|| self.node.clock().wall_micros / 1000)
+    }
+
     /// A node that is not secured only keeps web pages out.
     pub fn admit(&self, request: &Request, arrival: &Arrival) -> Result<Caller, Error> {
         let admit = || {
@@ -63,7 +69,9 @@ impl Gate {
                 }
                 None => self.site.admit(request).map(|()| (None, Some(guard::household(None, request))))?,
             };
-            Ok(Caller::new(self.node, arrival.admit(household, request)?, grant))
+            let lease = grant.map(|grant| Lease::new(grant, household));
+            lease.iter().for_each(|lease| arrival.call.show(lease.clone()));
+            Ok(Caller::new(self.node, arrival.admit(household, request)?, lease))
         };
         admit().map_err(|error| self.node.door().refuse(error))
     }

@@ -2,14 +2,20 @@
 //!
 //! A credential's signature is checked when a connection first shows it. What it grants is then held
 //! against every operation at the door, which costs two comparisons and a prefix: so a pipeline or a watch loses
-//! its rights the moment that they expire. A path that is not named here is for admins alone.
+//! its rights the moment that they expire. Any other request is judged anew before each of its steps.
+//! A path that is not named here is for admins alone.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Request};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+use futures_util::StreamExt;
 use tokio::time::Instant;
 use trellis_api::{Error, ErrorCode, request};
 use trellis_lattice::Key;
@@ -17,7 +23,7 @@ use trellis_lattice::list::{self, Operation};
 use trellis_replica::Action;
 use trellis_security::{BadCredential, Grant, Rights, Signer};
 
-use crate::admission::{Account, HouseholdId};
+use crate::admission::{Account, HouseholdId, Lease};
 use crate::call::may_take_effect;
 use crate::door::{Door, Rendered};
 use crate::node::Node;
@@ -46,6 +52,11 @@ fn audience(path: &str) -> Audience {
         "/metrics" => Audience::Holders(Rights::Monitor),
         _ => Audience::Holders(Rights::Admin),
     }
+}
+
+/// Whether the door judges what a request for this path does. Any other needs [`Caller::while_good`].
+pub fn is_judged_by_door(path: &str) -> bool {
+    audience(path) == Audience::Operations
 }
 
 /// The latest genuine credential of one connection.
@@ -127,12 +138,56 @@ pub struct Caller {
     pub account: Account,
     /// When it stops waiting for an answer, if it has said so.
     pub deadline: Option<Instant>,
-    grant: Option<Arc<Grant>>,
+    lease: Option<Arc<Lease>>,
 }
 
 impl Caller {
-    pub fn new(node: &'static Node, account: Account, grant: Option<Arc<Grant>>) -> Self {
-        Self { node, account, deadline: None, grant }
+    pub fn new(node: &'static Node, account: Account, lease: Option<Arc<Lease>>) -> Self {
+        Self { node, account, deadline: None, lease }
+    }
+
+    fn grant(&self) -> Option<&Grant> {
+        self.lease.as_ref().map(|lease| &*lease.grant)
+    }
+
+    fn has_expired(&self) -> bool {
+        self.grant().is_some_and(|grant| grant.has_expired(self.node.clock().wall_micros / 1000))
+    }
+
+    /// Returns some seconds after the credential has ended, with the error that ends the call.
+    pub async fn lapsed(&self) -> Error {
+        match &self.lease {
+            Some(lease) => lease.lapsed().await,
+            None => std::future::pending().await,
+        }
+        self.door().refuse(expired())
+    }
+
+    /// Takes no step of `work` after the credential has ended. A request's body may come hours after its head.
+    pub async fn while_good<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        let (mut work, mut lapsed) = (pin!(work), pin!(self.lapsed()));
+        poll_fn(|context| {
+            if self.has_expired() {
+                let message = "the credential has expired or been withdrawn since this request began; get a new one, \
+                               and see what the request has done so far";
+                return Poll::Ready(Err(self.door().refuse(unauthenticated(message))));
+            }
+            match work.as_mut().poll(context) {
+                Poll::Ready(result) => Poll::Ready(Ok(result)),
+                Poll::Pending => lapsed.as_mut().poll(context).map(Err),
+            }
+        })
+        .await
+    }
+
+    /// An answer that is still being made breaks off when the credential ends.
+    pub fn guard_answer(self, body: Body) -> Body {
+        if body.size_hint().exact().is_some() {
+            return body;
+        }
+        let check =
+            move |chunk| if self.has_expired() { Err(axum::Error::new(expired().message)) } else { chunk };
+        Body::from_stream(body.into_data_stream().map(check))
     }
 
     /// Counts the error, if the request could not be read.
@@ -144,7 +199,7 @@ impl Caller {
     /// Prefixes, none within another, for the names under `prefix` that its credential covers. If it covers all or
     /// none of them, that is `prefix` itself, which the door then judges.
     pub fn narrow<'a>(&'a self, prefix: &'a str) -> Vec<&'a str> {
-        let partly = self.grant.iter().filter(|grant| !grant.covers(prefix));
+        let partly = self.grant().into_iter().filter(|grant| !grant.covers(prefix));
         let mut within: Vec<_> = partly
             .flat_map(|grant| grant.prefixes())
             .map(String::as_str)
@@ -156,7 +211,7 @@ impl Caller {
     }
 
     pub fn door(&self) -> Door<'_> {
-        self.node.door().showing(self.grant.as_deref())
+        self.node.door().showing(self.grant())
     }
 }
 

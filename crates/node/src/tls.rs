@@ -186,5 +186,5 @@ fn unusable(path: &Path) -> String {
 fn read(path: &Path) -> Result<Vec<u8>> {
     trellis_security::read_pem(path)
         .map(String::into_bytes)
-        .with_context(|| format!("cannot read {} for TLS", path.display()))
+        .with_context(|| format!("cannot read {} for TLS", trellis_security::redacted(path.display())))
 }

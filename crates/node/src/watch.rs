@@ -97,10 +97,11 @@ impl Watch {
             return Ok(first);
         }
         let mut phase = self.caller.node.phase.subscribe();
-        let mut setbacks = Setbacks::default();
+        let (mut setbacks, caller) = (Setbacks::default(), self.caller.clone());
         loop {
             let read = tokio::select! {
                 read = self.read() => read,
+                error = caller.lapsed() => return Err(error),
                 _ = phase.wait_for(|phase| *phase >= Phase::Draining) => return Err(errors::stopping()),
             };
             match read {

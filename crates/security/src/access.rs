@@ -34,5 +34,5 @@ impl AccessArgs {
 }
 
 fn read(path: &Path) -> Result<String> {
-    crate::read_pem(path).with_context(|| format!("cannot read {}", path.display()))
+    crate::read_pem(path).with_context(|| format!("cannot read {}", crate::redacted(path.display())))
 }

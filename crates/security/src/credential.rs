@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use rand::distr::{Alphanumeric, SampleString};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -120,6 +121,14 @@ struct Claims {
     _audience: IgnoredAny,
     #[serde(rename = "jti", default, skip_serializing)]
     _id: IgnoredAny,
+}
+
+#[derive(Serialize)]
+struct Minted {
+    #[serde(flatten)]
+    claims: Claims,
+    /// Random. Two credentials with the same text could only be withdrawn together.
+    jti: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -295,7 +304,8 @@ impl Signer {
             _audience: IgnoredAny,
             _id: IgnoredAny,
         };
-        jsonwebtoken::encode(&Header::default(), &claims, &key.signing).expect("the key is one for HS256")
+        let minted = Minted { claims, jti: Alphanumeric.sample_string(&mut rand::rng(), 8) };
+        jsonwebtoken::encode(&Header::default(), &minted, &key.signing).expect("the key is one for HS256")
     }
 
     /// What a genuine credential grants. Expiry is the caller's to check, as a stream outlasts this moment.

@@ -16,6 +16,7 @@ mod pem;
 mod private_file;
 mod provider;
 mod provider_key;
+mod redaction;
 mod secret;
 mod withdrawal;
 
@@ -26,6 +27,7 @@ pub use credential::{BadCredential, Grant, Rights, Scope, Signer};
 pub use http::{Http, Refused};
 pub use pem::read_pem;
 pub use provider::{Provider, ProviderSettings};
+pub use redaction::redacted;
 pub use secret::Secret;
 pub use trellis_api::Access;
 pub use withdrawal::{Fingerprint, Policy, Withdrawals};

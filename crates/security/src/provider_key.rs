@@ -102,7 +102,7 @@ impl<'a> SignedToken<'a> {
     }
 }
 
-fn json<T: DeserializeOwned>(base64: &str) -> Option<T> {
+pub(crate) fn json<T: DeserializeOwned>(base64: &str) -> Option<T> {
     serde_json::from_slice(&URL_SAFE_NO_PAD.decode(base64).ok()?).ok()
 }
 

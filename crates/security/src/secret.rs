@@ -28,8 +28,8 @@ impl Secret {
 
     /// A line ending is no part of it, so that an editor cannot make two nodes disagree.
     pub fn read(path: &Path) -> Result<Self> {
-        let bytes =
-            std::fs::read(path).with_context(|| format!("cannot read the secret_file {}", path.display()))?;
+        let bytes = std::fs::read(path)
+            .with_context(|| format!("cannot read the secret_file {}", crate::redacted(path.display())))?;
         ensure!(
             bytes.trim_ascii_end().len() >= LEAST_BYTES,
             "the secret_file {} is too short; put {LEAST_BYTES} or more random bytes in it",

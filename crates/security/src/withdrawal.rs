@@ -7,7 +7,9 @@ use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use ring::digest::{SHA256, digest};
 use serde::Deserialize;
+use serde_json::{Map, Value};
 
+use crate::provider_key::json;
 use crate::secret::hex;
 
 /// A node tries each on a credential that is not genuine.
@@ -21,8 +23,23 @@ const MAX_SIGNING_KEYS: usize = 4;
 pub struct Fingerprint(pub String);
 
 impl Fingerprint {
-    /// None if the text is no JSON Web Token.
-    pub fn of(credential: &str) -> Option<Self> {
+    /// Of a credential as people keep it: bare, or as an HTTP header. Also gives its claims, which are not checked.
+    ///
+    /// None for any other text. Its fingerprint would withdraw nothing, and nobody would notice.
+    pub fn of_saved(text: &str) -> Option<(Self, Map<String, Value>)> {
+        let text = text.trim_start_matches('\u{feff}').trim();
+        let credential = ["authorization:", "bearer "].iter().fold(text, |text, label| {
+            let labelled = text.split_at_checked(label.len()).filter(|it| it.0.eq_ignore_ascii_case(label));
+            labelled.map_or(text, |(_, rest)| rest.trim_start())
+        });
+        let [header, claims, signature] = *Vec::from_iter(credential.split('.')) else { return None };
+        json::<Map<String, Value>>(header)?
+            .get("alg")
+            .filter(|_| !signature.contains(char::is_whitespace))?;
+        Some((Self::of(credential)?, json(claims)?))
+    }
+
+    pub(crate) fn of(credential: &str) -> Option<Self> {
         let (signed, _) =
             credential.rsplit_once('.').filter(|(signed, _)| signed.matches('.').count() == 1)?;
         Some(Self(hex(digest(&SHA256, signed.as_bytes()).as_ref())))
@@ -167,6 +184,21 @@ mod tests {
         set(json!([1]), &[]);
         assert_eq!(ended(), [true, true, false, false]);
         assert_eq!(open(&texts[1]), Err(BadCredential::NotGenuine));
+    }
+
+    #[test]
+    fn a_saved_credential_has_its_own_fingerprint_or_none() {
+        let grant = Grant::new(Rights::Admin, None, Duration::from_secs(60)).unwrap();
+        let [one, twin] = [(); 2].map(|()| Signer::new(&Secret::new(vec![1; 16])).mint(&grant));
+        assert_ne!(Fingerprint::of(&one), Fingerprint::of(&twin));
+        let of = |form: &str| Fingerprint::of_saved(&form.replace('@', &one)).map(|it| it.0);
+        for form in ["@", "\u{feff}@\r\n", "Bearer @", "Authorization: Bearer @\n", "authorization:bearer  @"]
+        {
+            assert_eq!(of(form), Fingerprint::of(&one), "{form}");
+        }
+        for form in ["", "a.b.c", "\"@\"", "TOKEN=@", "x@", "@\n@", "@ or so", "Authorization: Basic @"] {
+            assert_eq!(of(form), None, "{form}");
+        }
     }
 
     #[test]

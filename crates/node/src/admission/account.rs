@@ -258,9 +258,14 @@ impl Account {
         self.check_bytes(|share| share)
     }
 
+    /// The same, for memory that it will keep for long.
+    pub(super) fn check_lasting_room(&self) -> Result<(), Overload> {
+        self.check_bytes(Share::lasting)
+    }
+
     /// Its memory is that of the call that it belongs to.
     pub fn try_watch(&self) -> Result<Place, Overload> {
-        self.check_bytes(Share::lasting)?;
+        self.check_lasting_room()?;
         self.check_place(Kind::Watch).map(|()| self.take_place(Kind::Watch))
     }
 
@@ -316,7 +321,7 @@ impl Account {
     /// For watches that have no call of their own.
     pub fn try_hold_lasting(&self, bytes: usize) -> Result<Hold, Overload> {
         let hold = self.hold(bytes);
-        self.check_bytes(Share::lasting).map(|()| hold)
+        self.check_lasting_room().map(|()| hold)
     }
 
     /// For a request that waits for other regions, and meanwhile holds `bytes` that are charged as usual.

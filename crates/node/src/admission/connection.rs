@@ -4,15 +4,18 @@
 //! If a second household shows up on it, it is a gateway's: slowing it down would punish all for one, so only its
 //! calls are charged to their households. Its place and memory stay with the first. On a shared account, anybody with
 //! two credentials could take all that the node has.
+//!
+//! When its household's credential has ended, it passes to another household that has a call open, or is a stranger's again.
 
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 
 use tokio::sync::Notify;
 use trellis_api::Overload;
 
 use super::account::Kind;
+use super::leases::{Lease, Leases, Review};
 use super::strangers::{Pace, Ticket};
 use super::{Account, Admission, Hold, HouseholdId, Place, cost};
 
@@ -57,6 +60,7 @@ pub enum Fate {
 /// Times are uptimes.
 pub struct Connection {
     admission: Arc<Admission>,
+    from: IpAddr,
     state: Mutex<State>,
     /// Notified when its fate or its pause may have changed.
     summons: Notify,
@@ -69,6 +73,7 @@ struct State {
     _place: Place,
     stranger: Option<Stranger>,
     is_gateway: bool,
+    leases: Leases,
     /// All that has been read from its socket.
     input: usize,
     last_read: Duration,
@@ -87,17 +92,24 @@ struct Stranger {
     input: usize,
 }
 
+impl Stranger {
+    fn new(admission: &Admission, from: IpAddr, connection: Weak<Connection>, now: Duration) -> Self {
+        let ticket = admission.strangers().insert(from, now, connection);
+        Self { ticket, pace: admission.crowd.join(), input: 0 }
+    }
+}
+
 impl Connection {
     pub(super) fn new(admission: Arc<Admission>, from: IpAddr, now: Duration) -> Arc<Self> {
         Arc::new_cyclic(|itself| {
-            let ticket = admission.strangers().insert(from, now, itself.clone());
             let account = admission.account(HouseholdId::STRANGERS, now);
             let state = State {
                 memory: account.hold(cost::CONNECTION_BYTES),
                 _place: account.take_place(Kind::Connection),
                 account,
-                stranger: Some(Stranger { ticket, pace: admission.crowd.join(), input: 0 }),
+                stranger: Some(Stranger::new(&admission, from, itself.clone(), now)),
                 is_gateway: false,
+                leases: Leases::default(),
                 input: 0,
                 last_read: now,
                 open_calls: 0,
@@ -107,7 +119,13 @@ impl Connection {
                 stalled_since: None,
                 ends: None,
             };
-            Self { admission, state: Mutex::new(state), summons: Notify::new(), introduced: Notify::new() }
+            Self {
+                admission,
+                from,
+                state: Mutex::new(state),
+                summons: Notify::new(),
+                introduced: Notify::new(),
+            }
         })
     }
 
@@ -175,13 +193,30 @@ impl Connection {
             state.charge_memory();
         }
         let charge = (state.account.clone(), state.account.hold(cost::REFUSAL_BYTES + head_bytes));
-        Some(OpenCall { connection: self.clone(), delay, was_stranger, charge: Mutex::new(charge) })
+        Some(OpenCall {
+            connection: self.clone(),
+            delay,
+            was_stranger,
+            charge: Mutex::new(charge),
+            lease: OnceLock::new(),
+        })
     }
 
     /// The account for a call that shows this household's credential, or none that is good.
-    fn account_for(&self, household: Option<HouseholdId>, now: Duration) -> Result<Account, Overload> {
+    fn account_for(
+        &self,
+        household: Option<HouseholdId>,
+        lease: Option<&Arc<Lease>>,
+        now: Duration,
+    ) -> Result<Account, Overload> {
         let mut state = self.lock();
         let account = self.note_household(&mut state, household, now)?;
+        if let Some(lease) = lease {
+            state.leases.add(lease);
+            if household.is_some() && account.household() == state.account.household() {
+                state.leases.set_payer(Some(&lease.grant));
+            }
+        }
         Ok(if state.is_gateway { account.unpaced() } else { account })
     }
 
@@ -221,6 +256,33 @@ impl Connection {
         state.account = account;
         self.introduced.notify_waiters();
         self.summons.notify_one();
+    }
+
+    /// Takes back what ended credentials hold. To be called before [`Self::fate`].
+    pub fn review_leases(self: &Arc<Self>, now: Duration, unix_millis: u64) {
+        let mut state = self.lock();
+        let Review { good, overdue, has_payer_lapsed } = state.leases.review(now, unix_millis);
+        let account = |lease: &Lease| lease.household.map(|it| self.admission.account(it, now));
+        // Only the connection's end frees what HTTP has queued. That would cut the good calls off too.
+        let is_in_the_way = |it: &Arc<Lease>| account(it).is_some_and(|it| it.check_lasting_room().is_err());
+        if overdue.iter().any(|it| good.is_empty() || is_in_the_way(it)) {
+            state.ends.get_or_insert(Closure::Unread);
+        }
+        if !has_payer_lapsed {
+            return;
+        }
+        // It is open already, so a lack of places does not count against it.
+        let heir = good.iter().find_map(|lease| Some((account(lease)?, &lease.grant)));
+        let (heir, grant) = heir.unzip();
+        self.hand_over(
+            &mut state,
+            heir.unwrap_or_else(|| self.admission.account(HouseholdId::STRANGERS, now)),
+        );
+        state.leases.set_payer(grant);
+        if grant.is_none() {
+            state.stranger = Some(Stranger::new(&self.admission, self.from, Arc::downgrade(self), now));
+            state.idle_since = now;
+        }
     }
 
     pub(super) fn evict(&self) {
@@ -299,6 +361,7 @@ pub struct OpenCall {
     delay: Duration,
     was_stranger: bool,
     charge: Mutex<(Account, Hold)>,
+    lease: OnceLock<Arc<Lease>>,
 }
 
 impl OpenCall {
@@ -322,6 +385,11 @@ impl OpenCall {
         self.was_stranger
     }
 
+    /// Notes the credential that it shows, before it is admitted.
+    pub fn show(&self, lease: Arc<Lease>) {
+        assert!(self.lease.set(lease).is_ok(), "invariant: a call has one credential");
+    }
+
     /// `bytes` is what it will take beyond the usual. `household` is that of its credential, if that is good.
     pub fn admit(
         &self,
@@ -329,7 +397,7 @@ impl OpenCall {
         bytes: usize,
         now: Duration,
     ) -> Result<Account, Overload> {
-        let account = self.connection.account_for(household, now)?;
+        let account = self.connection.account_for(household, self.lease.get(), now)?;
         let memory = account.try_hold(cost::CALL_BYTES + bytes)?;
         *self.lock() = (account.clone(), memory);
         if account.is_stranger() {
@@ -541,6 +609,54 @@ mod tests {
         assert_eq!(connection.fate(START + 61 * SECOND), Fate::Ends(Closure::Unread));
         drop(call.send());
         assert_eq!(connection.fate(START + 62 * SECOND), Fate::Stays);
+    }
+
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    fn call_under(connection: &Arc<Connection>, prefix: &str, valid_for: Duration) -> Arc<OpenCall> {
+        use trellis_security::{Grant, Rights, Scope};
+        let grant = Grant::new(Rights::Read, Some(Scope::Prefixes(vec![prefix.into()])), valid_for).unwrap();
+        let (call, household) =
+            (connection.open_call(0, START).unwrap(), Some(HouseholdId::of_prefix(prefix)));
+        call.show(Lease::new(Arc::new(grant), household));
+        call.admit(household, 0, START).unwrap();
+        Arc::new(call)
+    }
+
+    /// Its fate after each of three reviews, once the credentials of a minute have ended.
+    fn fates_after_an_end(connection: &Arc<Connection>) -> [Fate; 3] {
+        let later = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap() + 2 * MINUTE;
+        [0, 10, 20].map(|seconds| {
+            connection.review_leases(START + seconds * SECOND, later.as_millis() as u64);
+            connection.fate(START + seconds * SECOND)
+        })
+    }
+
+    #[test]
+    fn an_ended_credential_keeps_no_call_and_no_connection() {
+        use futures_util::FutureExt;
+        let admission = admission();
+        let [idle, unread, renewed] = [(); 3].map(|()| connect(&admission));
+        let stuck = call_under(&unread, "smiths", MINUTE);
+        drop([&idle, &renewed].map(|it| call_under(it, "smiths", MINUTE)));
+        drop(call_under(&renewed, "smiths", 60 * MINUTE));
+        assert_eq!(fates_after_an_end(&idle), [Fate::Stays, Fate::Stays, Fate::Drains(Closure::Idle)]);
+        assert_eq!(fates_after_an_end(&unread), [Fate::Stays, Fate::Stays, Fate::Ends(Closure::Unread)]);
+        assert_eq!(fates_after_an_end(&renewed), [Fate::Stays; 3]);
+        assert_eq!([&idle, &unread, &renewed].map(|it| it.is_stranger()), [true, true, false]);
+        assert_eq!(stuck.lease.get().unwrap().lapsed().now_or_never(), Some(()));
+    }
+
+    #[test]
+    fn a_gateway_outlives_an_ended_credential_unless_its_unread_answers_keep_the_household_out() {
+        for (unread_bytes, last) in [(1 << 20, Fate::Stays), (18 << 20, Fate::Ends(Closure::Unread))] {
+            let gateway = connect(&admission());
+            let (stuck, _watch) =
+                (call_under(&gateway, "smiths", MINUTE), call_under(&gateway, "joneses", 60 * MINUTE));
+            let _unread = stuck.hold(unread_bytes);
+            assert_eq!(fates_after_an_end(&gateway), [Fate::Stays, Fate::Stays, last]);
+            assert_eq!(gateway.lock().account.household(), HouseholdId::of_prefix("joneses"));
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //! | The same memory, and a worker's places, while other regions are slow | the requests that wait for them (`account`, `shedding`) | such requests are refused, and no edit or local read |
 //! | Watches | a household | its next watch is refused |
 //! | Open files | a household; strangers as one (`connection`, `strangers`) | its next connection is refused; the oldest stranger is closed |
+//! | Any of those, under a credential that has ended | its household, for 10 s more (`leases`) | its calls end |
 //! | Time for reading sockets | a household; each stranger, and all together (`bucket`, `strangers`) | its sockets wait |
 //! | Workers' time, disk reads and new lists | a household (`cost`, `loads`) | requests are refused |
 //! | A worker's pauses to copy long lists | a household (`cost`) | reads of such lists are refused |
@@ -25,6 +26,7 @@ mod connection;
 pub mod cost;
 mod growth;
 mod headroom;
+mod leases;
 mod loads;
 mod pool;
 mod shedding;
@@ -44,6 +46,7 @@ use self::account::{Allowance, Household, Kind, Pools};
 pub use self::bucket::Bucket;
 pub use self::connection::{Closure, Connection, Fate, OpenCall, Unsent};
 pub use self::headroom::Headroom;
+pub use self::leases::Lease;
 pub use self::loads::{Loads, Passage};
 pub use self::shedding::{Awaits, MAX_PLACES, Shares, Shedding, roomy};
 use self::strangers::{Crowd, Strangers};

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use trellis_map::{Intent, Member, Way, check_name};
 use trellis_replica::Seat;
-use trellis_security::{Access, Grant, ProviderSettings, Rights, Secret, Signer, Withdrawals};
+use trellis_security::{Access, Grant, ProviderSettings, Rights, Secret, Signer, Withdrawals, redacted};
 
 use crate::logging::LogFormat;
 use crate::{TlsFiles, machine};
@@ -351,7 +351,11 @@ impl Config {
     fn parse<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
         toml::from_str(text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-            anyhow!("line {}: {}", 1 + before.matches('\n').count(), error.message().replace('\n', "; "))
+            anyhow!(
+                "line {}: {}",
+                1 + before.matches('\n').count(),
+                redacted(error.message()).replace('\n', "; ")
+            )
         })
     }
 
@@ -523,6 +527,35 @@ mod tests {
     fn a_mistake_in_the_file_is_one_line_that_says_where() {
         let error = Config::parse::<Config>("name = \"a\"\nthread = 2\n").unwrap_err().to_string();
         assert!(error.starts_with("line 2: unknown field `thread`") && !error.contains('\n'), "{error}");
+    }
+
+    #[test]
+    fn a_mistake_in_a_file_quotes_no_secret() {
+        let secret = Secret::new(vec![1; 16]);
+        let grant = Grant::new(Rights::Admin, None, Duration::from_secs(60)).unwrap();
+        for text in [secret.signing_key(), Signer::new(&secret).mint(&grant)] {
+            for mistake in [
+                "signing_keys = ['_']",
+                "withdrawn = '_'",
+                "'_' = 1",
+                "_",
+                "threads = '_'",
+                "log_format = '_'",
+            ] {
+                let file = mistake.replace("'_'", &format!("'{text}'"));
+                let file = if mistake == "_" { text.clone() } else { file };
+                let errors = [
+                    Config::parse::<Config>(&file).err(),
+                    Config::parse::<trellis_security::Policy>(&file).err(),
+                ];
+                for error in errors.map(|it| it.unwrap().to_string()) {
+                    assert!(
+                        error.starts_with("line 1: ") && !error.contains(&text[text.len() - 20..]),
+                        "{error}"
+                    );
+                }
+            }
+        }
     }
 
     #[test]

@@ -92,6 +92,10 @@ pub fn service(node: Arc<Node>) -> anyhow::Result<Arc<dyn Service>> {
 }
 
 impl Service for Grpc {
+    fn unix_millis(&self) -> Option<u64> {
+        self.gate.unix_millis()
+    }
+
     fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response> {
         let admitted = self.gate.check_cluster(&request).and_then(|()| {
             let mut caller = self.gate.admit(&request, arrival)?;
@@ -126,9 +130,9 @@ impl Service for Grpc {
             (_, "/trellis.v1.Lists/Watch") => self.finish(arrival, || watch(caller, body)),
             _ => self.finish(arrival, move || async move {
                 let mut request = Request::from_parts(head, body);
-                request.extensions_mut().insert(caller);
-                let Ok(response) = self.others.clone().oneshot(request).await;
-                response
+                request.extensions_mut().insert(caller.clone());
+                let answer = caller.while_good(self.others.clone().oneshot(request)).await;
+                answer.map_or_else(refusal, |Ok(response)| response)
             }),
         }
     }
@@ -270,6 +274,7 @@ async fn take_requests(caller: Caller, call: Arc<OpenCall>, body: Body, outlet: 
     let mut incoming = Incoming::new(body, outlet.account(), cost::PIPELINE_BYTES / 2);
     let mut phase = caller.node.phase.subscribe();
     let mut drained = std::pin::pin!(phase.wait_for(|phase| *phase == Phase::Drained).map(drop));
+    let mut lapsed = std::pin::pin!(caller.lapsed());
     loop {
         // A client that hangs up has not been refused.
         let count =
@@ -277,6 +282,7 @@ async fn take_requests(caller: Caller, call: Arc<OpenCall>, body: Body, outlet: 
         let mut batches = tokio::select! {
             biased;
             () = &mut drained => return Err(errors::stopping()),
+            error = &mut lapsed => return Err(error),
             batches = incoming.next() => batches.map_err(count)?,
         };
         if batches.is_empty() {

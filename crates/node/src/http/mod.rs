@@ -66,6 +66,10 @@ pub fn service(node: Arc<Node>) -> Arc<dyn Service> {
 }
 
 impl Service for Http {
+    fn unix_millis(&self) -> Option<u64> {
+        self.gate.unix_millis()
+    }
+
     fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response> {
         let request = crate::probes::options_as_get(request);
         if !request.headers().contains_key(header::ORIGIN) && request.method() != Method::OPTIONS {
@@ -88,8 +92,16 @@ impl Http {
             let request = lists::Request::of(request);
             return self.finish(arrival, echo, || lists::answer(caller, request));
         }
-        request.extensions_mut().insert(caller);
-        self.finish(arrival, echo, || self.others.clone().oneshot(request))
+        request.extensions_mut().insert(caller.clone());
+        if crate::guard::is_judged_by_door(request.uri().path()) {
+            return self.finish(arrival, echo, || self.others.clone().oneshot(request));
+        }
+        self.finish(arrival, echo, || async {
+            match caller.while_good(self.others.clone().oneshot(request)).await {
+                Ok(Ok(response)) => response.map(|body| caller.guard_answer(body)),
+                Err(error) => Failure(error).into_response(),
+            }
+        })
     }
 
     /// Each kind of request gets a future of its own size.

@@ -66,6 +66,11 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Stream for T {}
 /// What is served on a port.
 pub trait Service: Send + Sync {
     fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response>;
+
+    /// The time by which its credentials expire. `None` if it takes none.
+    fn unix_millis(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// It admits no call, so all its clients stay strangers.
@@ -176,7 +181,7 @@ impl Listener {
     /// Runs `work` until it ends, or the connection must. `drain` is notified once it should end soon.
     async fn supervise<T>(
         &self,
-        connection: &Connection,
+        connection: &Arc<Connection>,
         drain: &Notify,
         work: impl Future<Output = T>,
     ) -> Option<T> {
@@ -189,6 +194,7 @@ impl Listener {
                         drain.notify_one()
                     },
                 }
+                self.service.unix_millis().inspect(|time| connection.review_leases(uptime(), *time));
                 match connection.fate(uptime()) {
                     Fate::Stays => continue,
                     Fate::Drains(closure) => verdict = Some(closure),
