@@ -75,6 +75,8 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A claim made a session forget an edit that had no answer](claim-made-a-session-forget-an-edit.md)
 - [A removal that waited for an earlier call took adds that came after its own call](waiting-removal-took-later-adds.md)
 - [A read or an add beside a rescue left the session unable to read](calls-beside-a-rescue-stranded-the-session.md)
+- [A claim took a replaced node's word for its region](claim-heard-a-replaced-node.md)
+- [A session was called lost though an unknown heir had its edit](session-lost-by-an-outdated-map.md)
 - [A void remove leaves the fields that it had seen](void-remove-leaves-fields.md)
 - [A second checkout during a heal loses a part of a decrease](partly-displaced-decrease-was-spent.md)
 - [The repeat of a call that timed out behind the outbox missed the queued edit](waiting-call-missed-the-queued-edit.md)

@@ -4,6 +4,7 @@
 //! - [`tentative`]: confirming, withdrawing and settling entries, over a Raft log that is taken on trust from the first model.
 //! - [`harm`]: when holes, old disks and moves stop a shard, and when they must not.
 //! - [`earlier`]: when a seat that has lost a disk, or has moved, counts as heard.
+//! - [`heirs`]: who speaks for a region while some replicas have not heard that its seat has moved.
 //! - [`stranded`]: when a claim from behind a hole was never committed.
 //!
 //! The first three take bounds. Each takes, optionally, a *mistake*: one rule left out. A rule is known to be needed,
@@ -12,6 +13,7 @@
 
 pub mod earlier;
 pub mod harm;
+pub mod heirs;
 pub mod rejoin;
 pub mod search;
 mod set;

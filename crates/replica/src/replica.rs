@@ -19,6 +19,7 @@ use crate::gc::stability::Stability;
 use crate::host::context::Context;
 use crate::host::outbox::Outbox;
 use crate::membership::lives::Lives;
+use crate::membership::roll_call::RollCall;
 use crate::membership::tenancy::Tenancy;
 use crate::message::Message;
 use crate::object::task::Task;
@@ -59,6 +60,7 @@ pub struct Replica {
     pub lives: Lives,
     pub standing: Standing,
 
+    pub roll_call: RollCall,
     pub baselines: Baselines,
     pub sent: Sent,
     pub sources: Sources,
@@ -112,6 +114,7 @@ impl Replica {
             lives: Lives::new(cx.settings.regions),
             standing: Standing::default(),
             streams: Streams::default(),
+            roll_call: RollCall::default(),
             baselines: Baselines::default(),
             sent: Sent::default(),
             sources: Sources::default(),

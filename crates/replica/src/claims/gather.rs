@@ -65,10 +65,20 @@ impl Gather {
         self.reported = self.reported.with(from);
     }
 
+    /// These seats are in a later life than the poll went to, perhaps on another node. So they are silent again.
+    pub fn disregard(&mut self, seats: Seats) {
+        self.reported = self.reported.minus(seats);
+        self.unseen.retain(|(seat, _)| !seats.has(*seat));
+    }
+
     pub fn on_committed(&mut self, entry: Tentative) {
         if entry.turn > self.last_turn {
             (self.last_turn, self.tentative) = (entry.turn, Some(entry));
         }
+    }
+
+    pub fn has_had_an_entry(&self) -> bool {
+        self.last_turn > 0
     }
 
     /// A fetch may carry the object past an entry that the leader has settled. What is agreed then includes later entries'

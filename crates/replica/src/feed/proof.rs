@@ -96,6 +96,7 @@ impl Replica {
             && asked <= cx.now()
             && let Some(seat) = self.current_seat(cx, from, lives)
         {
+            self.roll_call.note(seat, asked);
             self.feed.proof.note(Answer { seat, lives, asked, end });
             self.current_as_of(cx);
         }

@@ -102,7 +102,7 @@ impl<O: Object> Host<O> {
     pub fn import(&mut self, id: ShardId, import: &Import<O>) -> Option<Result<Imported, Refusal>> {
         let key = &import.foreign.key;
         let result = self.with(id, |shard, cx| {
-            if shard.replica.tenancy.seat.is_none() || shard.replica.is_unannounced_heir() {
+            if shard.replica.tenancy.seat.is_none() || shard.replica.is_unannounced_heir(cx) {
                 return Some(Err(Refusal::NotHere));
             }
             let mut result = None;

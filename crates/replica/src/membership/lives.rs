@@ -19,7 +19,7 @@ use crate::message::Message;
 use crate::raft::group::raft_id;
 use crate::recovery::rejoin::DiskState;
 use crate::replica::{Replica, node_of};
-use crate::{MAX_COUNT, Seat, wire};
+use crate::{MAX_COUNT, Seat, Seats, wire};
 
 const COMPARE_EVERY: Duration = Duration::from_millis(50);
 
@@ -77,6 +77,7 @@ pub struct Digest(#[serde(with = "postcard::fixint::le")] u64);
 pub struct Lives {
     all: Vec<Life>,
     digest: Digest,
+    learnt_at: [Option<Duration>; Seat::MOST],
     next_comparison: [Duration; Seat::MOST],
 }
 
@@ -85,6 +86,7 @@ impl Lives {
         Self {
             all: vec![Life::UNKNOWN; seats],
             digest: Digest::default(),
+            learnt_at: Default::default(),
             next_comparison: Default::default(),
         }
     }
@@ -103,6 +105,14 @@ impl Lives {
 
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    /// The seats of which a later life has become known at that time or after. What they said before may be an ended life's.
+    pub fn learnt_since(&self, time: Duration) -> Seats {
+        Seats::first(self.all.len())
+            .iter()
+            .filter(|seat| self.learnt_at[seat.index()] >= Some(time))
+            .collect()
     }
 
     pub fn set(&mut self, seat: Seat, life: Life) {
@@ -152,6 +162,7 @@ impl Replica {
                 // What Raft has yet to send was said under the lives known so far.
                 self.drive_raft(cx);
                 self.lives.set(seat, life);
+                self.lives.learnt_at[seat.index()] = Some(cx.now());
                 self.baselines.note_incarnation(life.origin);
                 self.disregard(cx, seat);
             }
@@ -159,7 +170,7 @@ impl Replica {
         if learnt {
             self.write(cx, &Record::Lives(self.lives.all.clone()));
             self.reseat(cx);
-            self.tick_rejoin(cx, crate::Seats::NONE);
+            self.tick_rejoin(cx, Seats::NONE);
         }
     }
 

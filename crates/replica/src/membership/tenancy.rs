@@ -111,6 +111,12 @@ impl Tenancy {
         self.tenants.iter().filter_map(|tenant| tenant.successor)
     }
 
+    /// The successors, and the heirs whose earlier tenants may still answer for their seats.
+    pub fn incoming(&self) -> impl Iterator<Item = NodeId> {
+        let heirs = self.tenants.iter().filter(|tenant| !tenant.predecessors.is_empty());
+        self.successors().chain(heirs.map(|tenant| tenant.node))
+    }
+
     pub fn is_successor(&self, node: NodeId) -> bool {
         self.successors().any(|successor| successor == node)
     }
@@ -303,19 +309,10 @@ impl Replica {
 
     /// A predecessor's progress from after it lost its seat. That it has no seat is not enough: it said so before its
     /// tenancy too, and a replica that was cut off has heard nothing since. So it must know of the present tenant.
-    fn last_word_of(&self, node: NodeId) -> Option<&Progress> {
+    pub(super) fn last_word_of(&self, node: NodeId) -> Option<&Progress> {
         let progress = &self.sources.get(node)?.progress;
         let seat = self.tenancy.tenants.iter().position(|tenant| tenant.predecessors.contains(&node))?;
         (*progress.tenancies.get(seat)? >= self.tenancy.tenants[seat].since).then_some(progress)
-    }
-
-    /// Whether the others may still take the last tenant's word for this region. An edit that was
-    /// acknowledged here meanwhile would be missed by claims that name no region as unheard.
-    pub fn is_unannounced_heir(&self) -> bool {
-        let is_new = self.tenancy.seat.is_some_and(|seat| self.tenancy.tenant(seat).succession.is_some());
-        let predecessor = self.tenancy.own_predecessors().last().copied().filter(|_| is_new);
-        let has_left = |node| self.last_word_of(node).is_some();
-        !self.standing.disk.founded && !self.is_rejoined() && predecessor.is_some_and(|node| !has_left(node))
     }
 
     /// A new tenant counts only once enough others have answered it. Without them, a move would cost a vote.
@@ -453,13 +450,13 @@ mod tests {
     #[test]
     fn an_heir_takes_no_edits_while_the_old_tenant_may_still_speak_for_the_region() {
         let mut rig = Rig::heir(SINCE);
-        assert!(rig.replica().is_unannounced_heir());
+        assert!(rig.shard.replica.is_unannounced_heir(&rig.cx));
         rig.hear(NEIGHBOUR, |_| ());
-        assert!(rig.replica().is_unannounced_heir());
+        assert!(rig.shard.replica.is_unannounced_heir(&rig.cx));
         hear_farewell(&mut rig, SINCE - 1, |_| ());
-        assert!(rig.replica().is_unannounced_heir());
+        assert!(rig.shard.replica.is_unannounced_heir(&rig.cx));
         hear_farewell(&mut rig, SINCE, |_| ());
-        assert!(!rig.replica().is_unannounced_heir());
+        assert!(!rig.shard.replica.is_unannounced_heir(&rig.cx));
     }
 
     #[test]

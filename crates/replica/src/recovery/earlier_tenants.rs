@@ -44,6 +44,12 @@ pub struct SeatPast {
     last_rejoined: (u64, u64),
 }
 
+impl SeatPast {
+    pub fn has_log_of_earlier_tenancy(&self) -> bool {
+        self.log_of.is_some()
+    }
+}
+
 /// What an earlier tenant says if its disk shows no harm.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct EarlierLog {

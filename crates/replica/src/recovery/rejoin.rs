@@ -159,6 +159,8 @@ pub struct Standing {
     pub(super) recount: Recount,
     pub(super) stranded: super::stranded::Stranded,
     pub announced: bool,
+    /// See [`Replica::note_if_leaders_know_it`].
+    pub is_known_to_leaders: bool,
     /// It has taken over all that its seat's last tenant had to give.
     pub(super) has_inherited: bool,
     /// The `since` of the tenancy in which it last rejoined, if it was [on its first disk](Replica::is_on_its_first_disk) then.

@@ -44,7 +44,9 @@ impl<O: Object> Visit<'_, O> {
             *sought = SoughtCopies { dots: dots.clone(), since: now };
         }
         let since = sought.since.max(arrived).max(self.replica.tenancy.changed_at);
+        let knows_tenants = self.knows_every_tenant(since);
         let are_lost = self.hear_from(others, since).covers(others)
+            && knows_tenants
             && self.replica.undrained().is_empty()
             && self.gate(Need::GiveUp(&dots, since)) == Passage::Go;
         if are_lost { dots } else { retired }

@@ -138,7 +138,7 @@ impl<O: Object> Visit<'_, O> {
         if self.cx.dear.refuses(&self.slot.key, self.cx.clock.uptime) {
             return Err(Refusal::ListWork);
         }
-        if self.replica.is_unannounced_heir() { Err(Refusal::NotHere) } else { Ok(()) }
+        if self.replica.is_unannounced_heir(self.cx) { Err(Refusal::NotHere) } else { Ok(()) }
     }
 
     /// The edits that a start replays were paid for when they came.

@@ -122,7 +122,7 @@ pub struct World {
     leaders: Leaders,
     has_given_up_turns: bool,
     /// In a story, no gossip of the map reaches this node.
-    pub misses_maps: Option<NodeId>,
+    pub misses_maps: Vec<NodeId>,
     /// When a loss was last accepted for each shard that harmed disks had stopped, or that had lost an object.
     pub given_up_millis: BTreeMap<ShardId, u64>,
     controller: Controller,
@@ -204,7 +204,7 @@ impl World {
             agreed_states: AgreedStates::default(),
             leaders: Leaders::default(),
             has_given_up_turns: false,
-            misses_maps: None,
+            misses_maps: Vec::new(),
             given_up_millis: BTreeMap::new(),
             controller: Controller::default(),
             newcomers: Vec::new(),
@@ -270,7 +270,7 @@ impl World {
             Event::Arrival { from, to, packet } => self.arrive(from, to, packet),
             Event::Step { node, life, step } if self.machine(node).life == life => self.step(node, step)?,
             Event::Step { .. } => {}
-            Event::Map(node, _) if self.misses_maps == Some(node) => {}
+            Event::Map(node, _) if self.misses_maps.contains(&node) => {}
             Event::Map(node, map) => self.learn_map(node, map),
             Event::Review => {
                 self.review_disks();

@@ -13,6 +13,7 @@ mod erasing;
 mod leaving;
 mod old_ids;
 mod rejoining;
+mod replacing;
 mod restarting;
 mod taking_over;
 mod withdrawing;
