@@ -40,6 +40,8 @@ These twelve, in this order, explain most of the design.
 | [recovery-behind-a-gate](recovery-behind-a-gate.md) | One question in place of fifty names, by moves that keep every seed's digest |
 | [taking-over](taking-over.md) | Replacing a silent leader that may wake, the wait for reports, and handing back |
 | [hot-list](hot-list.md) | Why the hot list missed its targets, and what a takeover and a restart still wasted |
+| [concurrent-puts](concurrent-puts.md) | Why the later id shows, and why hidden puts are kept |
+| [tiny-bounds](tiny-bounds.md) | Searching with every bound tiny, and what that found |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
 | [backlog](backlog.md) | Merging ten minutes of a region's edits, the lists in use first |
 | [catching-up](catching-up.md) | Pages that say what they cover, polls in place of timeouts, and messages of any size |

@@ -77,6 +77,13 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A read or an add beside a rescue left the session unable to read](calls-beside-a-rescue-stranded-the-session.md)
 - [A claim took a replaced node's word for its region](claim-heard-a-replaced-node.md)
 - [A session was called lost though an unknown heir had its edit](session-lost-by-an-outdated-map.md)
+- [A repeat at a replica that was left out took the edit that had replaced it](repeat-at-an-absent-replica-was-not-void.md)
+- [The repeat of a put brought back the text that it had hidden](repeat-of-a-put-changed-the-field.md)
+- [Hidden puts filled a list that showed 4 KiB](hidden-puts-filled-a-list.md)
+- [Writers beyond 131,072 were forgotten, and their repeats counted twice](writers-beyond-the-bound-were-forgotten.md)
+- [A new edit passed for a forgotten one, and disputed its item](new-edit-passed-for-a-forgotten-one.md)
+- [A batch awaited each id for every one of its items](batch-awaited-each-id-for-every-item.md)
+- [A writer's edit expired within minutes if a node had made its id](id-made-for-a-writer-expired.md)
 - [A void remove leaves the fields that it had seen](void-remove-leaves-fields.md)
 - [A second checkout during a heal loses a part of a decrease](partly-displaced-decrease-was-spent.md)
 - [The repeat of a call that timed out behind the outbox missed the queued edit](waiting-call-missed-the-queued-edit.md)

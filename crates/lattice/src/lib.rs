@@ -4,6 +4,7 @@
 //! needs to speak to it: an `Edit` and an `Operation` to encode, an `Outcome` and a `View` to decode.
 
 mod any;
+pub mod bounds;
 pub mod counter;
 mod deadlines;
 mod edited;

@@ -15,10 +15,17 @@ pub struct RequestId(pub [u8; 16]);
 impl RequestId {
     /// In place of the last four random bytes. Another id that has them by chance comes to no harm.
     const NODES_MARK: [u8; 4] = *b"\x7e\x11\x15\xed";
+    const WRITERS_MARK: [u8; 4] = *b"\x7e\x11\x15\xee";
 
     /// An id that a node makes for an edit. Its first copy has seen all that its replica had, and a repeat has not.
     pub fn made_by_a_node(mut self) -> Self {
         self.0[12..].copy_from_slice(&Self::NODES_MARK);
+        self
+    }
+
+    /// The same from format 7 on, if the edit has a writer. The id is then kept whole like any other of a writer's.
+    pub fn made_for_a_writer(mut self) -> Self {
+        self.0[12..].copy_from_slice(&Self::WRITERS_MARK);
         self
     }
 
@@ -28,6 +35,11 @@ impl RequestId {
     }
 
     pub(crate) fn is_made_by_a_node(self) -> bool {
+        self.0.ends_with(&Self::NODES_MARK) || self.0.ends_with(&Self::WRITERS_MARK)
+    }
+
+    /// Whether its first copy may have had no writer, and so have left only the watermark of the nodes' ids.
+    pub(crate) fn may_be_under_the_watermark(self) -> bool {
         self.0.ends_with(&Self::NODES_MARK)
     }
 

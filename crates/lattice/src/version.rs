@@ -26,9 +26,13 @@ impl Origin {
         Self(Self::MADE_BITS | xxh3_64_with_seed(&of.to_le_bytes(), role) & (Self::SHADOW_BIT - 1))
     }
 
+    pub(crate) fn is_made(self) -> bool {
+        self.0 >> 48 == Self::MADE_BITS >> 48
+    }
+
     /// Under which an import brings this origin's edits, if their own dots cannot be merged. An alias is its own alias.
     pub(crate) fn alias(self) -> Self {
-        match self.0 >> 48 == Self::MADE_BITS >> 48 {
+        match self.is_made() {
             true => self,
             false => Self(Self::made(self.original().0, 0).0 | self.0 & Self::SHADOW_BIT),
         }

@@ -311,6 +311,9 @@ impl Rules<'_> {
         let request = EditRequest {
             edit,
             id: match (id, number) {
+                ("", 0) if !writer.is_empty() && self.format >= trellis_format::FORMAT_7 => {
+                    Some(self.id(id)?.made_for_a_writer())
+                }
                 ("", 0) => Some(self.id(id)?.made_by_a_node()),
                 ("", _) => None,
                 _ => Some(self.id(id)?),

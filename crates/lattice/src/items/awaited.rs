@@ -17,12 +17,11 @@ use super::pile::Judged;
 use super::row::{Kind, Row, Rows, unpack};
 use super::settled::Left;
 use super::sum::is_made;
-use super::work::ROW_READ;
+use super::work::{NAME_FOLLOWED, ROW_READ};
 use super::{Items, Part};
+use crate::bounds::excess;
 use crate::{Cut, Dot, EditId, Point, Rejected, Submission};
 
-/// Each counts once for every row that awaits it.
-const MAX_AWAITED: usize = 4096;
 /// No node takes an edit that is over 30 days old.
 const DAYS_AWAITED: u64 = 31;
 /// For the edits that a replica cannot judge, which it awaits unasked.
@@ -77,14 +76,49 @@ impl Left {
 impl Items {
     /// Refuses as if the request had no `await_after`, if these parts would await too many edits.
     pub(super) fn check_room_to_await(&self, parts: &[Part], lacking: usize) -> Result<(), Rejected> {
-        let mut awaited = lacking * parts.iter().filter(|it| it.takes()).count();
-        if awaited > 0 {
+        if lacking == 0 || !parts.iter().any(Part::takes) {
+            return Ok(());
+        }
+        let has_room = |waits: usize| excess!(MAX_AWAITED, lacking + waits) == 0;
+        let waits = self.waits();
+        if has_room(waits.len()) || has_room(waits.iter().filter(|it| !self.has_row_with(it.1)).count()) {
+            Ok(())
+        } else {
+            Err(Rejected::LacksEarlierEdit)
+        }
+    }
+
+    /// Each edit whose rows say that it awaits another, with that one. It may have come since.
+    fn waits(&self) -> BTreeSet<(EditId, EditId)> {
+        let mut waits = BTreeSet::new();
+        self.piles.visit(self.context(), None, |_, pile| {
+            let rows = pile.packed().inspect(|_| self.work.add(ROW_READ)).filter(|it| !it.is_old_add());
+            for row in unpack(rows).filter(|row| !row.binding.is_empty()) {
+                let awaited = row.binding.order().awaited;
+                self.work.add(awaited * NAME_FOLLOWED);
+                waits.extend(row.binding.names().take(awaited).map(|id| (row.id, id)));
+            }
+        });
+        waits
+    }
+
+    /// The awaited edits that are old. A row looks only in its own pile, but a batch awaits them all for each of its items.
+    /// Before format 7 this serves only masks, which await an edit that comes to their item's pile.
+    pub(super) fn arrived(&self, is_old: impl Fn(&Row) -> bool) -> BTreeSet<EditId> {
+        debug_assert!(self.may_await || self.waits().is_empty(), "invariant: no wait goes unnoted");
+        let is_due = self.turn.is_some()
+            && (self.is_in_format_7 && self.may_await || self.is_in_format_6 && self.is_erasing());
+        let (awaited, mut arrived) = (
+            BTreeSet::from_iter(is_due.then(|| self.waits()).into_iter().flatten().map(|it| it.1)),
+            BTreeSet::new(),
+        );
+        if !awaited.is_empty() {
             self.piles.visit(self.context(), None, |_, pile| {
-                let rows = pile.packed().inspect(|_| self.work.add(ROW_READ)).filter(|it| !it.is_old_add());
-                awaited += unpack(rows).map(|row| row.binding.order().awaited).sum::<usize>();
+                arrived
+                    .extend(pile.rows().filter(|it| awaited.contains(&it.id) && is_old(it)).map(|it| it.id));
             });
         }
-        if awaited <= MAX_AWAITED { Ok(()) } else { Err(Rejected::LacksEarlierEdit) }
+        arrived
     }
 }
 

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::binding::{NewBinding, Order};
 use super::erased::Masks;
 use super::pile::Pile;
+use super::puts::Rank;
 use super::replay::order;
 use super::row::{Age, Kind, MAX_PLACE, Row, unpack};
 use super::work::ROW_READ;
@@ -287,7 +288,9 @@ impl Terms<'_> {
         let plain = Row::new(Row::NEXT_DOT, part.kind, part.amount);
         let is_listed = self.submission.token.is_extended();
         let is_of_flow = self.submission.is_of_format_6 && part.kind == Kind::Decrease;
+        let has_rank = self.submission.is_of_format_7 && part.kind == Kind::Put;
         Row {
+            rank: if has_rank { Rank::of(self.submission.request) } else { Rank::NONE },
             id: *id,
             age: *age,
             is_listed,

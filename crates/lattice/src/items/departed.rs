@@ -10,11 +10,10 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::bounds::{MAX_DEPARTED, crossed};
 use crate::wire::{Put, Reader};
 use crate::{Dot, Malformed, Origin};
 
-/// A retirement usually takes four or five.
-const MAX_LATEST: usize = 8;
 const FILTER_WORDS: usize = 8;
 const FILTER_BITS: usize = FILTER_WORDS * 64;
 const BITS_PER_ORIGIN: usize = 3;
@@ -30,7 +29,7 @@ impl Departed {
     /// The origin leaves with all its dots up to this one.
     pub fn note(&mut self, last: Dot) {
         self.latest.retain(|it| it.origin != last.origin);
-        if self.latest.len() == MAX_LATEST {
+        if crossed!(MAX_DEPARTED, self.latest.len() == MAX_DEPARTED) {
             let (oldest, filter) = (self.latest.remove(0), self.earlier.get_or_insert_default());
             bits_of(oldest.origin).for_each(|(word, bit)| filter[word] |= bit);
         }
@@ -47,6 +46,20 @@ impl Departed {
         if self.earlier.as_deref().is_some_and(is_in) { None } else { Some(false) }
     }
 
+    pub fn last(&self) -> Option<Origin> {
+        self.latest.last().map(|it| it.origin)
+    }
+
+    /// The last dots of those that have left since that was the [last](Self::last). None if the record cannot tell.
+    pub fn since(&self, last: Option<Origin>) -> Option<&[Dot]> {
+        match last {
+            Some(last) => {
+                self.latest.iter().position(|it| it.origin == last).map(|at| &self.latest[at + 1..])
+            }
+            None => self.earlier.is_none().then_some(&self.latest),
+        }
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.latest.capacity() * size_of::<Dot>() + self.earlier.as_deref().map_or(0, size_of_val)
     }
@@ -61,7 +74,7 @@ impl Departed {
     }
 
     pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
-        let (counts, mut record) = (reader.number_up_to(2 * MAX_LATEST as u64 + 1)?, Self::default());
+        let (counts, mut record) = (reader.number_up_to(2 * MAX_DEPARTED as u64 + 1)?, Self::default());
         for _ in 0..counts / 2 {
             record.latest.push(Dot { origin: Origin(reader.fixed()?), number: reader.number()? });
         }

@@ -15,7 +15,8 @@ use super::forgotten::{Forgotten, Memory, stands_for};
 use super::pile::{Counted, Pile};
 use super::row::{Age, Kind, Row};
 use super::sum::Sum;
-use super::{Items, Part};
+use super::{Items, Part, novelty};
+use crate::bounds::crossed;
 use crate::{EditId, Point, Seen, Span};
 
 /// Each item with suspect rows. With it, whether it was disputed, and what `merged` was then.
@@ -87,6 +88,8 @@ pub(super) fn is_suspect(row: &Row) -> bool {
 pub(super) struct Remains<'a> {
     pub cx: Context<'a>,
     pub forgotten: &'a Forgotten,
+    /// See [`Settled::everywhere`](super::settled::Settled::everywhere). Any other edit's id is known exactly.
+    pub everywhere: &'a Seen,
     pub sum: Option<Sum<'a>>,
 }
 
@@ -104,8 +107,16 @@ impl Remains<'_> {
         if !row.is_listed || notes.contains(Notes::IMPORTED) {
             return (is_spent, notes);
         }
-        let may_repeat =
-            memory != Memory::New && row.kind.can_stand() && !is_spent && self.forgotten.may_have_had(row);
+        let is_new = || {
+            let is_new = novelty::is_proven(self.cx, row, self.everywhere);
+            crossed!(MARK_BITS, is_new && has_mark());
+            is_new
+        };
+        let may_repeat = memory != Memory::New
+            && row.kind.can_stand()
+            && !is_spent
+            && self.forgotten.may_have_had(row)
+            && !is_new();
         let may_cut = self.sum.is_some_and(|sum| may_cut_into(self.cx, sum, row));
         (is_spent, notes | Notes::MAY_REPEAT.when(may_repeat) | Notes::MAY_CUT_INTO_SUM.when(may_cut))
     }

@@ -58,12 +58,13 @@ impl Items {
 /// Whatever takes the row is of the kind that takes this one.
 fn objection_to<'a>(row: &Row<'a>) -> Row<'a> {
     let kind = if matches!(row.kind, Kind::Put | Kind::Count) { row.kind } else { Kind::Add };
-    let Row { age, place, field, text, .. } = *row;
+    let Row { age, place, rank, field, text, .. } = *row;
     Row {
         id: id_of_objection(row),
         age,
         is_listed: true,
         place,
+        rank,
         field,
         text,
         ..Row::new(Row::NEXT_DOT, kind, 0)

@@ -39,7 +39,7 @@ pub fn as_a_possible_repeat(change: &[u8], author: &Seen) -> Result<Vec<u8>, Mal
     let (origins, mut repeat): (Vec<Origin>, _) = (author.origins(), Vec::new());
     for (item, row, _) in read_change(Row::NEXT_DOT, &origins, change)? {
         let notes = (row.binding.notes() - Notes::OLD_ID_WAS_NEW) | Notes::REPEATS_A_NODES_ID;
-        let binding = row.binding.with_notes(notes);
+        let binding = row.binding.with_notes_and_novelty(notes, &[]);
         put_part(&mut repeat, item, &Row { binding: binding.get(), ..row }, &origins);
     }
     Ok(repeat)

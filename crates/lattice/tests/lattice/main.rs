@@ -2,6 +2,7 @@
 
 mod anything;
 mod awaited;
+mod bounds;
 mod carried;
 mod displaced;
 mod erased;
@@ -14,6 +15,7 @@ mod matching;
 mod oracle;
 mod outboxes;
 mod promises;
+mod puts;
 mod replica;
 mod resends;
 mod returned;

@@ -25,6 +25,7 @@ pub struct Replica {
     pub is_of_format_4: bool,
     /// Its decreases take only from what they have seen.
     pub is_of_format_6: bool,
+    pub is_of_format_7: bool,
     /// The dot that the last request has added, with the numbers since the one before.
     pub made: Option<Span>,
 }
@@ -50,6 +51,7 @@ pub struct Entry {
     pub retired: Option<Seen>,
     pub is_of_format_5: bool,
     pub is_of_format_6: bool,
+    pub is_of_format_7: bool,
 }
 
 /// A counter shows as its item `milk`. The list's own fields have the empty item.
@@ -115,6 +117,7 @@ impl Replica {
             is_unverified: false,
             is_of_format_4: false,
             is_of_format_6: false,
+            is_of_format_7: false,
             made: None,
         }
     }
@@ -127,10 +130,20 @@ impl Replica {
         Self { is_of_format_6: true, ..Self::list(origin) }
     }
 
+    pub fn list_of_format_7(origin: u64) -> Self {
+        Self { is_of_format_7: true, ..Self::list_of_format_6(origin) }
+    }
+
     /// An entry with all that it has, in its format, which is 5 at least.
     pub fn entry(&self) -> Entry {
-        let (delta, is_of_format_6) = (self.delta(), self.is_of_format_6);
-        Entry { delta, is_of_format_5: true, is_of_format_6, ..Entry::default() }
+        let Self { is_of_format_6, is_of_format_7, .. } = *self;
+        Entry {
+            delta: self.delta(),
+            is_of_format_5: true,
+            is_of_format_6,
+            is_of_format_7,
+            ..Entry::default()
+        }
     }
 
     pub fn frontier(&self) -> Frontier {
@@ -195,7 +208,7 @@ impl Replica {
             old_ids_before,
             is_unverified,
             is_of_format_6: self.is_of_format_6,
-            is_of_format_7: false,
+            is_of_format_7: self.is_of_format_7,
         };
         let accepted = self.object.prepare(&submission, &mut change)?;
         let dot = Dot { origin: self.origin, number: self.have.get(self.origin) + 2 };
@@ -240,6 +253,9 @@ impl Replica {
         }
         if entry.is_of_format_6 {
             self.object.use_format_6();
+        }
+        if entry.is_of_format_7 {
+            self.object.use_format_7();
         }
         self.have.join(self.object.seen(Point::Merged));
         let outcome = written(|out| entry.operation.iter().for_each(|it| self.object.step(it, out).unwrap()));

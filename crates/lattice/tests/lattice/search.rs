@@ -9,15 +9,15 @@ use trellis_lattice::{counter, list};
 use crate::oracle::{Op, Part};
 use crate::world::{Manner, Met, Step, Verdict, Way, World};
 
-struct Mix {
-    kind: char,
-    items: &'static [&'static str],
-    removals: u32,
-    has_fields: bool,
+pub struct Mix {
+    pub kind: char,
+    pub items: &'static [&'static str],
+    pub removals: u32,
+    pub has_fields: bool,
 }
 
 impl Mix {
-    fn part(&self, r: &mut SmallRng) -> Part {
+    pub fn part(&self, r: &mut SmallRng) -> Part {
         let (amount, item) = (r.random_range(1..=5), *self.items.choose(r).unwrap());
         let (field, text) =
             (*["note", "aisle"].choose(r).unwrap(), *["a", "b", "c", "d", ""].choose(r).unwrap());
@@ -100,7 +100,7 @@ fn draw_history(seed: u64, has_erasures: bool) -> (World, Vec<Step>) {
 }
 
 /// One session has the milk almost to itself, and its copies go astray. Others' eggs drive the replicas' clocks apart.
-fn script(seed: u64) -> (World, Vec<Step>) {
+pub fn script(seed: u64) -> (World, Vec<Step>) {
     use Manner::*;
     let r = &mut SmallRng::seed_from_u64(seed);
     let world = World::new(list::KIND, 4, 3, *[1, 256, 256].choose(r).unwrap());
@@ -151,7 +151,7 @@ fn script(seed: u64) -> (World, Vec<Step>) {
 }
 
 /// Sessions seldom read, and edit the same few items between each other's edits, so their tokens are full of gaps.
-fn unread_runs(seed: u64) -> (World, Vec<Step>) {
+pub fn unread_runs(seed: u64) -> (World, Vec<Step>) {
     use Manner::*;
     let r = &mut SmallRng::seed_from_u64(seed);
     let world = World::new(list::KIND, 3, 3, *[2, 256, 256].choose(r).unwrap());
@@ -204,7 +204,7 @@ fn rebound_edits(seed: u64) -> (World, Vec<Step>) {
 }
 
 /// The same, but many edits are batches that remove the item and fill it again.
-fn rebound_batches(seed: u64) -> (World, Vec<Step>) {
+pub fn rebound_batches(seed: u64) -> (World, Vec<Step>) {
     draw_rebound_edits(seed, true)
 }
 
@@ -302,16 +302,30 @@ pub enum Formats {
     Six,
     /// Format 6 is finalised somewhere in each history.
     FiveThenSix,
+    Seven,
+    /// The same for format 7. Half the histories begin in format 5, and half in 6.
+    ThenSeven,
 }
 
 impl Formats {
     /// Its draws are its own, so a seed has the same steps in each.
     fn apply(self, seed: u64, (world, mut steps): (World, Vec<Step>)) -> (World, Vec<Step>) {
-        if self == Self::FiveThenSix {
+        if self.has_upgrade() {
             let r = &mut SmallRng::seed_from_u64(!seed);
             steps.insert(r.random_range(0..=steps.len()), Step::Finalise { at: r.random_range(0..3) });
         }
-        (if self == Self::Six { world.in_format_6() } else { world }, steps)
+        let mut world = match self {
+            Self::Six => world.in_format_6(),
+            Self::ThenSeven if seed % 4 < 2 => world.in_format_6(),
+            Self::Seven => world.in_format_7(),
+            _ => world,
+        };
+        world.supports_format_7 |= self == Self::ThenSeven;
+        (world, steps)
+    }
+
+    fn has_upgrade(self) -> bool {
+        matches!(self, Self::FiveThenSix | Self::ThenSeven)
     }
 }
 
@@ -338,6 +352,8 @@ in_all_formats!(
     a_sessions_edits_keep_their_order_whichever_copies_a_replica_has,
     a_session_that_does_not_read_takes_its_own_edits_and_no_others
 );
+in_all_formats!(format_7: Seven; random_histories_show_what_the_oracle_says, a_session_that_does_not_read_takes_its_own_edits_and_no_others);
+in_all_formats!(upgraded_to_7: ThenSeven; random_histories_show_what_the_oracle_says);
 
 /// `HISTORIES` says how many, and `FIRST_SEED` where they begin.
 pub fn seeds(histories: u64) -> std::ops::Range<u64> {
@@ -346,9 +362,9 @@ pub fn seeds(histories: u64) -> std::ops::Range<u64> {
     first..first + number("HISTORIES", histories)
 }
 
-fn search(history: fn(u64) -> (World, Vec<Step>), formats: Formats, histories: u64) -> Met {
+pub fn search(history: fn(u64) -> (World, Vec<Step>), formats: Formats, histories: u64) -> Met {
     const THREADS: usize = 4;
-    let seeds = seeds(if formats == Formats::FiveThenSix { histories / 2 } else { histories });
+    let seeds = seeds(if formats.has_upgrade() { histories / 2 } else { histories });
     let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
     let try_seed = |seed| {
         let (world, steps) = formats.apply(seed, history(seed));
@@ -401,7 +417,7 @@ fn the_histories_that_have_found_bugs_show_what_the_oracle_says() {
             drawn, digest,
             "seed {seed} has another history now; leave new draws out of it, as erasures are"
         );
-        for world in [world.clone(), world.in_format_6()] {
+        for world in [world.clone(), world.clone().in_format_6(), world.in_format_7()] {
             run(&world, &steps).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
         }
     }
@@ -432,6 +448,7 @@ fn an_awaited_edit_that_is_repeated_under_a_newer_token_shows_what_the_oracle_sa
 #[test]
 fn a_batch_that_is_repeated_under_a_newer_token_shows_what_the_oracle_says() {
     search(rebound_batches, Formats::Six, 5000);
+    search(rebound_batches, Formats::Seven, 5000);
 }
 
 /// Three replicas and one item. Replicas that no step has named yet are alike, so only the first of them is tried.

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::bounds::{MAX_ELDERS, crossed};
 use crate::items::Items;
 use crate::items::bind::Terms;
 use crate::items::binding::{NewBinding, Order};
@@ -19,8 +20,6 @@ use crate::{Cut, Dot, EditId, Origin, Point, Seen, Span};
 
 /// Beyond so many times the edits that a cut leaves unsummed, the size of the item counts for more than old tokens do.
 const MAX_SPARED_SHARES: usize = 8;
-/// A seal stands for any older retired origins by the number of their retirement.
-const MAX_ELDERS: usize = 64;
 
 /// Of a long item's edits, one in so many says what its replica had, if it is an add.
 const WITNESS_SHARE: u64 = 16;
@@ -95,6 +94,7 @@ pub(super) fn widen(
     let mut retirements = Vec::from_iter(wider.iter().filter_map(|dot| pile.cx.retired.retirement_of(dot)));
     retirements.sort_unstable();
     if let Some(&number) = retirements.iter().nth_back(MAX_ELDERS) {
+        crossed!(MAX_ELDERS, true);
         wider.add(Dot { origin: Origin::RETIRED, number });
     }
     Some((new[0], wider))

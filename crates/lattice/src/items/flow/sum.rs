@@ -15,21 +15,21 @@ use super::carry::exhausted;
 use super::past;
 use super::seal;
 use super::taking::{self, Taking};
+use crate::bounds::{MAX_PAST_ROUNDS, MAX_SUBTOTALS, crossed};
 use crate::items::binding::{Binding, NewBinding, Order};
 use crate::items::carry::{is_carried, waits};
 use crate::items::count::Fate;
 use crate::items::pile::Pile;
 use crate::items::row::{Kind, Row};
 use crate::items::sum::{
-    MAX_PAST_ROUNDS, MAX_SUBTOTALS, Numbers, Role, Sum, Summed, blocks, describing, is_made, made, sealing,
-    spend, subtotals,
+    Numbers, Role, Sum, Summed, blocks, describing, is_made, made, sealing, spend, subtotals,
 };
 use crate::{Cut, Dot, EditId, Origin, Seen, Span};
 
 /// Whether no sum can stand for the rows, until a checkout or a removal takes those of past rounds.
 pub(in crate::items) fn must_wait(pile: Pile, rows: &[(Row, Fate)]) -> bool {
     let mut sets = rows.iter().filter(|it| it.1 != Fate::Spent && it.0.kind == Kind::Set);
-    sets.any(|it| it.0.binding.order().past_round > MAX_PAST_ROUNDS)
+    crossed!(MAX_PAST_ROUNDS, sets.any(|it| it.0.binding.order().past_round > MAX_PAST_ROUNDS as u64))
         || !past::lapsed(pile.cx, rows).is_empty()
 }
 
@@ -262,6 +262,7 @@ impl Plan {
         }
         let join = |(origin, shares): (Option<Origin>, Vec<(Dot, u64, i64)>)| {
             let is_elder = origin.is_some() && pile.cx.retired.has(shares[0].0);
+            crossed!(MAX_SUBTOTALS, shares.len() > MAX_SUBTOTALS);
             subtotals(shares, if is_elder { 1 } else { MAX_SUBTOTALS })
         };
         shares.into_iter().flat_map(join).map(|(dot, _, amount)| (dot, amount)).collect()

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{DAY_MILLIS, Ids, Lists, MAX_MARKED_IDS, MAX_MILLIS, MAX_STRETCHES, MAX_WHOLE_IDS, day_of};
+use super::{DAY_MILLIS, Ids, Lists, MAX_MILLIS, day_of};
+use crate::bounds::{MAX_MARKED_IDS, MAX_STRETCHES, MAX_WHOLE_IDS};
 use crate::items::Items;
 use crate::items::delta::for_each_item;
 use crate::items::forgotten::REMEMBERED_DAYS;

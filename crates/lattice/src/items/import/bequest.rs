@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use super::{Draft, Pair};
-use crate::items::forgotten::{Forgotten, Memory};
+use crate::items::forgotten::{Forgotten, Memory, Room};
 use crate::items::row::{Age, Kind, Row};
 use crate::items::{Items, MAX_TEXT, OWN_FIELDS};
 use crate::wire::Reader;
@@ -43,7 +43,7 @@ impl Items {
 
     pub(super) fn all_forgotten(&self) -> Cow<'_, Forgotten> {
         let mut all = Cow::Borrowed(&self.settled().forgotten);
-        self.bequests(|_| true).iter().for_each(|it| all.to_mut().join(it));
+        self.bequests(|_| true).iter().for_each(|it| all.to_mut().join(it, Room::ForAll));
         all
     }
 }
@@ -57,7 +57,7 @@ impl<'a> Pair<'a> {
     pub(super) fn bequests(&self) -> Vec<Vec<u8>> {
         let (own, theirs) = (&*self.own.forgotten, &*self.theirs.forgotten);
         let mut all = own.clone();
-        all.join(theirs);
+        all.join(theirs, Room::ForAll);
         let is_needed = self.kinship.may_bequeath && self.has_later_turns() && all != *own;
         if is_needed { theirs.pieces(WRITERS_A_ROW).iter().map(encode).collect() } else { Vec::new() }
     }

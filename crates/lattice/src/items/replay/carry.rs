@@ -10,18 +10,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::loans::Loans;
+use crate::bounds::MAX_PAST_ROUNDS;
 use crate::items::MAX_BATCH;
 use crate::items::binding::NewBinding;
 use crate::items::carry::waits;
 use crate::items::count::{Effect, Fate};
 use crate::items::pile::{Judged, Pile};
 use crate::items::row::{Edit, Kind, Row, edit_of, unpack};
-use crate::items::sum::{MAX_PAST_ROUNDS, Role};
+use crate::items::sum::Role;
 use crate::{Point, Seen};
 
 /// A carried row has its decrease's dot, and so a part that neither a batch nor a [sum](crate::items::sum) has.
 const FIRST_PART: u8 = 150;
-const _: () = assert!(Role::UsedSet as u64 + MAX_PAST_ROUNDS < FIRST_PART as u64);
+const _: () = assert!(Role::UsedSet as usize + MAX_PAST_ROUNDS < FIRST_PART as usize);
 const _: () = assert!(FIRST_PART as usize + MAX_BATCH < u8::MAX as usize);
 
 #[inline]

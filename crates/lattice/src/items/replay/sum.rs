@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::spared;
+use crate::bounds::MAX_SUBTOTALS;
 use crate::items::count::{Context, Fate};
 use crate::items::pile::{Counted, Pile};
 use crate::items::row::{Kind, Row};
 use crate::items::sum::{
-    MAX_SUBTOTALS, Numbers, Role, Sum, Summed, blocks, describing, last_place_of, made, sealing, spend,
-    subtotals,
+    Numbers, Role, Sum, Summed, blocks, describing, last_place_of, made, sealing, spend, subtotals,
 };
 use crate::{Cut, EditId, Origin, Point, Seen, Span};
 
