@@ -75,6 +75,10 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A claim made a session forget an edit that had no answer](claim-made-a-session-forget-an-edit.md)
 - [A removal that waited for an earlier call took adds that came after its own call](waiting-removal-took-later-adds.md)
 - [A read or an add beside a rescue left the session unable to read](calls-beside-a-rescue-stranded-the-session.md)
+- [Marks of blocked ways outlived the process that had reported them](marks-outlived-their-reporter.md)
+- [A sound link was marked for another way's losses](new-way-was-marked-for-an-old-ones-losses.md)
+- [An idle list got Raft entries for ever](sum-and-unnamed-edit-waited-for-each-other.md)
+- [`sync: all` was refused with no fault, on a hot list](outdated-run-was-not-asked-again.md)
 - [A claim took a replaced node's word for its region](claim-heard-a-replaced-node.md)
 - [A session was called lost though an unknown heir had its edit](session-lost-by-an-outdated-map.md)
 - [A repeat at a replica that was left out took the edit that had replaced it](repeat-at-an-absent-replica-was-not-void.md)

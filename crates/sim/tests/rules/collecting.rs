@@ -285,3 +285,38 @@ fn the_stable_point_moves_though_cold_lists_are_loaded_all_the_time() {
     ",
     );
 }
+
+/// Eve's edits follow one that is lost, so no progress names them, and they age only while the list has no entry.
+/// The item's sum waits for them, and must not ask for one entry after another meanwhile.
+#[test]
+fn a_sum_that_waits_for_a_lost_nodes_edits_lets_them_age() {
+    tell(
+        "
+        with tiny limits
+        with ids for 1000
+        with 2 lists
+        bob@west add milk 1 -> ok
+        bob@west change milk -2 -> ok
+        bob@west add milk 2 -> ok
+        bob@west change milk -2 -> ok
+        wait 300
+        drop Change Listed Progress from east
+        ann@east:1 add eggs 1 -> ok
+        eve@east change milk -1 plain -> ok
+        eve@east change milk -1 plain -> ok
+        eve@east change milk -2 plain -> ok
+        eve@east add milk 1 -> ok
+        eve@east add milk 1 -> ok
+        bob@west claim tea all -> absent
+        crash east
+        wipe east
+        mend east
+        pass Any
+        bob@west add milk 2 -> ok
+        bob@west change milk -2 -> ok
+        bob@west add milk 1 -> ok
+        bob@west change milk -2 -> ok
+        rest
+    ",
+    );
+}
