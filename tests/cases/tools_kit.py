@@ -36,10 +36,11 @@ def import_in_doubt(c, through, folder, names):
     need(ended.returncode == 3 and named == set(names), f"the import exits with {ended.returncode}, and leaves out {sorted(named)}: {ended.stderr}")
 
 
-def import_without_claims(c, through, folder, claims):
-    """The import must exit with 3, and name just these claims, each as a list and an item."""
+def import_without_claims(c, through, folder, claims, receipts=()):
+    """The import must exit with 3, and name just these claims, each as a list and an item, and a receipt of just these lists."""
     ended = c.run("import", folder, "--nodes", through.grpc, "--scratch", c.folder)
     named = {tuple(line.split('"')[1:4:2]) for line in ended.stdout.splitlines() if " is LEFT OUT" in line}
+    claims = [*claims, *((name,) for name in receipts)]
     is_right = ended.returncode == 3 and named == set(claims) and "NOT IMPORTED" not in ended.stdout
     need(is_right, f"the import exits with {ended.returncode}, and says: {ended.stdout}{ended.stderr}")
 

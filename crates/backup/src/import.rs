@@ -13,7 +13,9 @@ use trellis_format::Format;
 use trellis_replica::{Foreign, Imported, ShardId};
 use trellis_security::{Access, Http};
 
-use crate::protocol::{CATCH_UP_PATIENCE, FolderHistory, IMPORT_PATH, ImportOrder, MERGE_TIMEOUT};
+use crate::protocol::{
+    CATCH_UP_PATIENCE, FolderHistory, IMPORT_PATH, ImportAnswer, ImportOrder, MERGE_TIMEOUT,
+};
 use crate::take::{SETTLE_TIMEOUT, SURVEY_AGAIN_AFTER, Surveyed, survey_all, threads};
 
 const ORDER_BYTES: usize = 1 << 20;
@@ -24,6 +26,13 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Sent {
     pub foreign: Foreign,
     pub imported: Imported,
+}
+
+impl Sent {
+    /// The folder's object with the steps that it had only logged, unless those are of no account.
+    pub fn copy(&self) -> &Foreign {
+        self.foreign.logged.as_deref().filter(|_| !self.imported.is_log_outdated).unwrap_or(&self.foreign)
+    }
 }
 
 pub struct Importer<'a> {
@@ -114,12 +123,12 @@ impl<'a> Importer<'a> {
             counts_possible_repeats: self.counts_possible_repeats,
             objects,
         };
-        let ask = || -> Result<Vec<Imported>> {
+        let ask = || -> Result<ImportAnswer> {
             let answer = self.http.post(&to.member.http, IMPORT_PATH).send(postcard::to_stdvec(&order)?)?;
             Ok(postcard::from_bytes(&Http::body(answer)?.with_config().limit(u64::MAX).read_to_vec()?)?)
         };
         let imported = ask().with_context(|| format!("{} cannot take shard {}", to.member.name, shard.0))?;
-        let sent = order.objects.into_iter().zip(imported);
+        let sent = order.objects.into_iter().zip(imported.into_objects());
         Ok(sent.map(|((foreign, _), imported)| Sent { foreign, imported }).collect())
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trellis_format::{ClusterFormat, Format};
 use trellis_mesh::NodeId;
 use trellis_replica::backup::Reach;
-use trellis_replica::{Foreign, ShardId};
+use trellis_replica::{Foreign, Imported, ShardId};
 
 /// A `GET` gives a [`Survey`].
 pub const SURVEY_PATH: &str = "/v1/admin/backup/survey";
@@ -19,7 +19,7 @@ pub const LACKS_HEADER: &str = "trellis-lacks";
 pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
 /// With an order: a shorter wait than that, in milliseconds.
 pub const PATIENCE_HEADER: &str = "trellis-patience";
-/// A `POST` of an [`ImportOrder`] gives an [`Imported`](trellis_replica::Imported) for each object.
+/// A `POST` of an [`ImportOrder`] gives an [`ImportAnswer`].
 pub const IMPORT_PATH: &str = "/v1/admin/import/merge";
 /// For a node to read, merge and sync the objects of one order.
 pub const MERGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -82,6 +82,29 @@ pub struct ImportOrder {
     pub counts_possible_repeats: bool,
     /// Each with the epoch of the last loss that was accepted in its shard of the folder.
     pub objects: Vec<(Foreign, u64)>,
+}
+
+/// In the order of the order's objects.
+#[derive(Serialize, Deserialize)]
+pub struct ImportAnswer {
+    objects: Vec<Imported>,
+    /// The answer of an older build ends before this field.
+    #[serde(deserialize_with = "unless_ended")]
+    shared_positions: Vec<u64>,
+}
+
+impl ImportAnswer {
+    pub fn new(objects: Vec<Imported>) -> Self {
+        Self { shared_positions: objects.iter().map(|it| it.shared_position).collect(), objects }
+    }
+
+    pub fn into_objects(mut self) -> Vec<Imported> {
+        self.objects
+            .iter_mut()
+            .zip(self.shared_positions)
+            .for_each(|(it, shared)| it.shared_position = shared);
+        self.objects
+    }
 }
 
 /// Where a folder's data comes from.

@@ -86,3 +86,11 @@ impl Target {
         Ok((client, route))
     }
 }
+
+/// The library corrects this machine's clock only if it is further than this from the nodes'.
+pub const CLOCK_TOLERANCE_MILLIS: i64 = 5000;
+
+/// The Unix time by most nodes' clocks, to within [`CLOCK_TOLERANCE_MILLIS`]. The library puts it in its ids.
+pub fn cluster_millis(client: &Client) -> i64 {
+    (uuid::Uuid::try_parse(&client.new_id()).expect("the library made it").as_u128() >> 80) as i64
+}

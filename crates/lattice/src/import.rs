@@ -24,6 +24,8 @@ pub struct Kinship {
     pub turn: u64,
     /// How much was won of the items that are claimed there, as far as that is known.
     pub won: Vec<(Vec<u8>, i64)>,
+    /// A Unix time that has passed by most regions' clocks. The other copy's claims that were to end by then are over.
+    pub passed_micros: u64,
     /// It may have released a claim since the two parted.
     pub may_have_released: bool,
     /// The live object is known to have taken every turn of the other copy, and every step.
@@ -71,6 +73,8 @@ pub(crate) enum Claimed {
     No,
     OnlyThere,
     HereToo,
+    /// Only the other copy has it, and its time is up.
+    Ended,
 }
 
 /// A delta that its object can always merge. It is empty if the other copy has nothing to tell.

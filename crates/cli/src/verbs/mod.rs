@@ -17,7 +17,7 @@ use trellis_client::{Error, Operation, Session, Watches};
 use crate::target::Target;
 pub use output::EXIT_CODES;
 use output::Output;
-pub use text::printable;
+pub use text::{printable, time_of};
 
 #[derive(Subcommand)]
 pub enum Verb {

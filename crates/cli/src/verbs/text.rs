@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anstyle::{AnsiColor, Style};
 use trellis_client::api::response::Answer;
-use trellis_client::api::{Claim, CounterOutcome, Field, Item, ItemField, Outcome, Shown, Verdict};
+use trellis_client::api::{Claim, ClaimEnd, CounterOutcome, Field, Item, ItemField, Outcome, Shown, Verdict};
 
 use super::Verb;
 use super::counter::CounterVerb;
@@ -91,7 +91,7 @@ pub fn write_list(out: &mut impl Write, name: &str, shown: &Shown, served: &str)
     let Some(list) = &shown.list else { return Ok(()) };
     let name = printable(name);
     writeln!(out, "{BOLD}{name}{BOLD:#}: round {}, position {}{served}", list.round, list.position)?;
-    write_table(out, &list.items, &list.claims, &list.fields, &list.item_fields)?;
+    write_table(out, &list.items, &list.claims, &list.claim_ends, &list.fields, &list.item_fields)?;
     write_doubts(out, shown.unverified, &shown.unheard)
 }
 
@@ -143,7 +143,7 @@ fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &
     outcome
         .receipt
         .iter()
-        .try_for_each(|it| write_table(out, &it.items, &it.claims, &it.fields, &it.item_fields))
+        .try_for_each(|it| write_table(out, &it.items, &it.claims, &[], &it.fields, &it.item_fields))
 }
 
 /// A claim outlives the removal of its item, and a field needs none, so a row may have no quantity.
@@ -151,6 +151,7 @@ fn write_table(
     out: &mut impl Write,
     items: &[Item],
     claims: &[Claim],
+    claim_ends: &[ClaimEnd],
     fields: &[Field],
     item_fields: &[ItemField],
 ) -> io::Result<()> {
@@ -161,6 +162,9 @@ fn write_table(
     for claim in claims {
         let holder = if claim.shopper.is_empty() { "somebody unknown" } else { &claim.shopper };
         rows.insert(&claim.item, ("-".to_owned(), format!("  claimed by {}", printable(holder))));
+    }
+    for end in claim_ends {
+        rows.entry(&end.item).or_default().1 += &format!(" until {}", time_of(end.unix_millis));
     }
     for item in items {
         rows.entry(&item.name).or_default().0 = item.quantity.to_string();
@@ -181,6 +185,12 @@ fn write_table(
         }
     }
     Ok(())
+}
+
+pub fn time_of(unix_millis: i64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(
+        std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_millis as u64),
+    )
 }
 
 fn write_unheard(out: &mut impl Write, regions: &[String]) -> io::Result<()> {

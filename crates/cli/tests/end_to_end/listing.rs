@@ -94,7 +94,7 @@ fn a_load_names_a_bad_line_and_counts_nothing_twice() {
     let (small, long, prefix) = (cluster.list(), cluster.list(), new_id());
     let contents = json!({
         "items": {"milk": 2, "tea": 1, "jam": 1}, "fields": {"title": "Party"}, "item_fields": {"milk": {"note": "oat"}},
-        "claims": {"milk": "ann", "tea": "bob"}, "claim_ends": {"tea": 1}, "round": 7, "position": 9,
+        "claims": {"milk": "ann", "tea": "bob"}, "claim_ends": {"tea": 1_700_000_000_000u64}, "round": 7, "position": 9,
     });
     let items = Value::from_iter((1..=250).map(|number| (format!("item {number}"), number)));
     let good =

@@ -301,16 +301,19 @@ impl Ordered for Round {
 
     fn lacked_of(own: &List, other: &List, kinship: &Kinship) -> Lacked {
         let (live, old) = (&own.ordered, &other.ordered);
-        let is_claimed = |item: &[u8]| match old.claims.get(item) {
-            None => Claimed::No,
-            Some(_) if old.terms_of(item) == live.terms_of(item) => Claimed::HereToo,
-            Some(_) => Claimed::OnlyThere,
+        let claimed = |item: &[u8]| match old.deadlines.get(item) {
+            _ if old.terms_of(item) == live.terms_of(item) => Claimed::HereToo,
+            Some(end) if end <= kinship.passed_micros => Claimed::Ended,
+            _ => Claimed::OnlyThere,
         };
+        let mut old_claims = Vec::new();
+        old.claims.write(&mut old_claims);
+        let old_claims = BTreeMap::from_iter(Rows(&old_claims).map(|row| (row.name, claimed(row.name))));
         // The live round may have risen by the list's own checkouts, which are not the other's.
         let shared_round =
             if kinship.they_have_own_steps && !kinship.has_lost_turns { live.round } else { 0 };
         let mut lacked =
-            own.items.lacked_of_list(&other.items, kinship, old.round > shared_round, is_claimed);
+            own.items.lacked_of_list(&other.items, kinship, old.round > shared_round, &old_claims);
         // After a loss, the live round may have risen with no end to its claims.
         let claims_round = if kinship.has_lost_turns { 0 } else { live.round };
         if !kinship.has_their_steps
@@ -318,7 +321,9 @@ impl Ordered for Round {
         {
             let mut claims = Vec::new();
             live.claims.write(&mut claims);
-            let ended = Rows(&claims).map(|row| row.name).filter(|item| is_claimed(item) != Claimed::HereToo);
+            let ended = Rows(&claims)
+                .map(|row| row.name)
+                .filter(|item| old_claims.get(item) != Some(&Claimed::HereToo));
             lacked.still_claimed = ended.map(Vec::from).collect();
             if !kinship.they_have_own_steps {
                 own.items.keep_shared(&other.items, kinship, &mut lacked.still_claimed);

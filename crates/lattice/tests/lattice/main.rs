@@ -8,6 +8,7 @@ mod displaced;
 mod erased;
 mod hostile;
 mod import_decreases;
+mod import_heal;
 mod import_search;
 mod imports;
 mod limits;

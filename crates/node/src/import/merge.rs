@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
 use trellis_api::Error;
-use trellis_backup::protocol::{CATCH_UP_PATIENCE, ImportOrder, MERGE_TIMEOUT};
+use trellis_backup::protocol::{CATCH_UP_PATIENCE, ImportAnswer, ImportOrder, MERGE_TIMEOUT};
 use trellis_lattice::AnyObject;
 use trellis_replica::{Foreign, Import, Imported, Refusal, Relation, ShardId};
 
@@ -20,7 +20,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(2);
 const OBJECTS_AT_ONCE: usize = 128;
 
 /// Returns once the shard has all the order's reaches and edits on disk.
-pub async fn merge(node: &Node, order: ImportOrder) -> Result<Vec<Imported>, Error> {
+pub async fn merge(node: &Node, order: ImportOrder) -> Result<ImportAnswer, Error> {
     let (ImportOrder { cluster_id, shard, reaches, folder, counts_possible_repeats, objects }, map) =
         (order, node.map.borrow().clone());
     let shards = map.shards.len() as u32;
@@ -51,7 +51,7 @@ pub async fn merge(node: &Node, order: ImportOrder) -> Result<Vec<Imported>, Err
         while !on_host(node, worker, move |host| host.is_synced(batch)).await {
             sleep(ASK_AGAIN).await;
         }
-        Ok(imported)
+        Ok(ImportAnswer::new(imported))
     };
     timeout(MERGE_TIMEOUT, work).await.unwrap_or_else(|_| Err(errors::unknown()))
 }

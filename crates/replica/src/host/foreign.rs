@@ -31,6 +31,9 @@ pub struct Foreign {
     pub object: Vec<u8>,
     /// What it is after the entries that the folder had logged and not taken. A client may have been told of those.
     pub logged: Option<Box<Foreign>>,
+    /// The outcomes of its checkouts that are not erased, the oldest first. No node can take them, so they are not sent.
+    #[serde(skip)]
+    pub receipts: Vec<Outcome>,
     pub(super) head: Head,
     pub(super) memory: Memory,
     /// How much of each claimed item was won, as far as the folder still has those outcomes.
@@ -44,9 +47,15 @@ pub struct Foreign {
 }
 
 impl Foreign {
-    /// About how many it takes to send.
+    pub fn position(&self) -> u64 {
+        self.head.position
+    }
+
+    /// About how many it takes to hold, and to send.
     pub fn bytes(&self) -> usize {
-        let own = self.key.as_bytes().len() + self.object.len() + self.memory.dots() * size_of::<Dot>();
+        let receipts: usize = self.receipts.iter().map(|it| it.bytes.len()).sum();
+        let own =
+            self.key.as_bytes().len() + self.object.len() + receipts + self.memory.dots() * size_of::<Dot>();
         size_of::<Head>() + size_of_val(&*self.steps) + own + self.logged.as_ref().map_or(0, |it| it.bytes())
     }
 }
@@ -216,7 +225,7 @@ impl<O: Object> Reading<O> {
         let Self { key, head, memory, object, mut recent } = self;
         let (mut bytes, mut view, mut won) = (Vec::new(), Vec::new(), Vec::new());
         object.encode(&mut bytes);
-        let mut last_release = 0;
+        let (mut last_release, mut receipts) = (0, Vec::new());
         if head.position > 0 {
             let (first, end) = (outcome_key(shard, &key, 0), outcome_key(shard, &key, head.position + 1));
             store.scan_remains(Table::Outcomes, &first..&end, &mut |row, value| {
@@ -230,6 +239,12 @@ impl<O: Object> Reading<O> {
             object.view(Point::Agreed, &mut view);
             won = quantities_won(&list::View::decode(&view).expect("it is a list's view"), &recent);
             last_release = last_possible_release(head.position, &recent);
+            let is_receipt = |it: &&Outcome| {
+                list::Outcome::round_bought(&it.bytes).is_some() && !list::Outcome::is_redacted(&it.bytes)
+            };
+            receipts.extend(
+                recent.iter().rev().filter(|it| it.position > head.erased).filter(is_receipt).cloned(),
+            );
         }
         // A stamp stays ahead once all clocks have been.
         let last_millis =
@@ -242,6 +257,7 @@ impl<O: Object> Reading<O> {
             key,
             object: bytes,
             logged: None,
+            receipts,
             head,
             memory: if has_retired { memory } else { Memory::default() },
             won,

@@ -80,6 +80,9 @@ pub struct Imported {
     pub view: Vec<u8>,
     /// See [`Object::gone_from`].
     pub gone: Vec<Vec<u8>>,
+    /// The live object is known to have taken the folder's steps up to this position. It travels apart from the rest.
+    #[serde(skip)]
+    pub shared_position: u64,
 }
 
 impl Imported {
@@ -156,6 +159,11 @@ impl<O: Object> Visit<'_, O> {
             result;
         let newest = foreign.logged.as_deref().unwrap_or(foreign);
         let brings_steps = !delta.is_empty() && !self.kinship(newest, import).has_their_steps;
+        let shared_position =
+            match [newest, foreign].iter().find(|it| self.kinship(it, import).has_their_steps) {
+                Some(shared) => shared.head.position,
+                None => relation.shared_by_restore(own, &foreign.head),
+            };
         let before = self.slot.seen().clone();
         if !delta.is_empty() {
             self.check_room()?;
@@ -194,6 +202,7 @@ impl<O: Object> Visit<'_, O> {
             doubt,
             view,
             gone: self.slot.object.gone_from(other),
+            shared_position,
         };
         if !brings_steps {
             return Ok(Some(imported));
@@ -230,7 +239,8 @@ impl<O: Object> Visit<'_, O> {
         let memory = Memory::of(self.replica, &self.slot.key, self.slot.unspoken.as_deref());
         let mut outcomes = self.slot.history.recent.iter().map(|it| &it.outcome).chain(&import.live_outcomes);
         let stamp = outcomes.find(|it| it.position == foreign.head.position).map(|it| it.stamp);
-        import.relation.kinship(&self.slot.head, stamp, memory, foreign, self.cx.format())
+        let kinship = import.relation.kinship(&self.slot.head, stamp, memory, foreign, self.cx.format());
+        Kinship { passed_micros: self.cx.passed_micros(), ..kinship }
     }
 
     /// A step's effect comes without its outcome, so its repeat would run again. Says whether none can any more.

@@ -116,6 +116,7 @@ impl Relation {
             history: xxh3_64_with_seed(foreign.key.as_bytes(), self.history),
             turn: theirs.turn,
             won: foreign.won.clone(),
+            passed_micros: 0,
             may_have_released: foreign.last_release > if they_have_own_steps { own.position } else { 0 },
             has_their_turns,
             has_their_steps,
@@ -155,7 +156,7 @@ impl Relation {
     }
 
     /// So many steps came to both from one history. Only the last restore is noted, so that tells nothing of an earlier cluster.
-    fn shared_by_restore(self, own: &Head, theirs: &Head) -> u64 {
+    pub(super) fn shared_by_restore(self, own: &Head, theirs: &Head) -> u64 {
         match self.descent {
             Descent::Parent => own.restored_position(),
             Descent::Child => theirs.restored_position(),
@@ -191,6 +192,7 @@ mod tests {
             head: head(theirs, 0),
             memory: Memory::default(),
             won: Vec::new(),
+            receipts: Vec::new(),
             last_release: 0,
             id_times: Default::default(),
             steps: (1..).zip(theirs.iter().map(|it| it * 1000)).filter(|_| has_record).collect(),

@@ -51,7 +51,8 @@ impl Item<'_> {
         let takes_any =
             self.own.iter().any(|(row, _)| row.kind.has_amount() && self.taken.contains(&place(row)));
         let is_later = own.certain.get(self.pair.marks.left_out) < self.pair.marker.number;
-        let matters = takes_any || !self.pair.is_outdated() && (is_later || self.is_claimed);
+        let matters =
+            takes_any || !self.pair.is_outdated() && (is_later || self.is_claimed || self.has_claim_ended);
         self.pair.has_left_out_edits() && matters && amounts(&self.theirs).any(is_missing)
     }
 
