@@ -41,13 +41,30 @@ pub struct Admin {
 
 impl Admin {
     pub fn connect(target: &Target) -> Result<Self> {
+        Self::connect_through(&target.addresses()?, target)
+    }
+
+    fn connect_through(addresses: &[String], target: &Target) -> Result<Self> {
         let access = target.access()?;
-        let map = fetch_map(&target.addresses()?, &access)?;
+        let map = fetch_map(addresses, &access)?;
         let mut allowed: Vec<_> =
             (0..map.members.len()).filter(|&at| target.includes(&map.members[at])).collect();
         anyhow::ensure!(!allowed.is_empty(), "the cluster has no such node or region");
         allowed.sort_by_key(|&at| at != map.answered_by as usize);
         Ok(Self { map, allowed, http: Http::new(&access, GET_PATIENCE)? })
+    }
+
+    /// Goes by the member with the newest map, since the node that was asked may be cut off. If that fails, nothing changes.
+    pub fn follow_newest_map(&mut self, target: &Target) {
+        let ask = |member: &Member| Some((self.status(member).ok()?.epoch, member.grpc.clone()));
+        let newest =
+            in_parallel(self.map.members.iter().collect(), ASKED_AT_ONCE, ask).into_iter().flatten().max();
+        if let Some((_, address)) = newest.filter(|(epoch, _)| *epoch > self.map.epoch)
+            && let Ok(newer) = Self::connect_through(&[address], target)
+            && newer.map.cluster == self.map.cluster
+        {
+            *self = newer;
+        }
     }
 
     /// Takes each node that `--nodes` names at the address where it runs. While the map has no majority, it has the old one.

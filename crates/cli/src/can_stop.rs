@@ -38,7 +38,8 @@ pub fn run(CanStopArgs { name, wait, target }: CanStopArgs) -> Result<ExitCode> 
         match Admin::connect(&target) {
             Err(error) if is_late => return Err(error),
             Err(_) => {}
-            Ok(admin) => {
+            Ok(mut admin) => {
+                admin.follow_newest_map(&target);
                 let obstacles = obstacles(&admin, &name)?;
                 if obstacles.is_empty() {
                     say!("{name} can stop.");
@@ -75,6 +76,9 @@ fn obstacles(admin: &Admin, name: &str) -> Result<Vec<String>> {
     }
     let ask = |member: &Member| {
         let weakness = match admin.status(member) {
+            Ok(status) if status.epoch > cluster.epoch.min(admin.map.epoch) => {
+                "has a newer map of the cluster".into()
+            }
             Ok(status) => weakness(&status, region, members)?,
             Err(error) => format!("does not answer: {error}"),
         };

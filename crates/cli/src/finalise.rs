@@ -37,9 +37,20 @@ pub fn summary(nodes: &[&NodeStatus], members: usize) -> Option<String> {
     } else if ready < members {
         format!(" {ready} of {members} nodes support format {newest}, and can still be rolled back.")
     } else {
-        format!(" All these nodes support format {newest}, and can be rolled back until `trellis finalise`.")
+        let by_itself = by_itself(nodes);
+        format!(
+            " All these nodes support format {newest}, and can be rolled back until `trellis finalise`. {by_itself}"
+        )
     };
     Some(format!("The cluster has format {}.{upgrade}", format.written))
+}
+
+fn by_itself(nodes: &[&NodeStatus]) -> String {
+    if let Some(node) = nodes.iter().find(|it| it.finalises_in_s.is_none()) {
+        return format!("It will not finalise by itself, since {} holds that off.", node.name);
+    }
+    let minutes = nodes.iter().filter_map(|it| it.finalises_in_s).max().unwrap_or(0) / 60 + 1;
+    format!("It finalises by itself in about {} h {} min.", minutes / 60, minutes % 60)
 }
 
 #[test]
@@ -49,13 +60,16 @@ fn the_summary_follows_an_upgrade() {
             let mut it = NodeStatus::default();
             (it.formats.newest, it.cluster_format.written, it.cluster_format.required) =
                 (newest, written, required);
+            it.finalises_in_s = Some(7000);
             it
         });
         summary(&nodes.each_ref(), 2).unwrap()
     };
     assert_eq!(said([4, 4], 4, 4), "The cluster has format 4.");
     assert!(said([4, 5], 4, 4).contains("1 of 2 nodes support format 5"));
-    assert!(said([5, 5], 4, 4).ends_with("until `trellis finalise`."));
+    assert!(
+        said([5, 5], 4, 4).ends_with("until `trellis finalise`. It finalises by itself in about 1 h 57 min.")
+    );
     assert!(said([5, 5], 4, 5).contains("unfinished"));
     assert_eq!(said([5, 5], 5, 5), "The cluster has format 5.");
 }

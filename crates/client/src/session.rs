@@ -278,6 +278,10 @@ impl Session {
             .await;
         // It is no part of the edit, which may be stored and compared with a repeat.
         call::set_copies(&mut ended.call, None);
+        // A node from before format 6 ignores the wish, and answers once its own disk has the edit.
+        if let (Ok(Answer::Edited(edited)), Some(_)) = (&mut ended.result, self.copies) {
+            edited.copies.get_or_insert(1);
+        }
         ended
     }
 

@@ -3,7 +3,7 @@
 //! Configs name regions too, and cannot all change at one moment. So a name that a region has once had stands for that
 //! region for ever, and no other may take it.
 
-use trellis_format::FORMAT_6;
+use trellis_format::{FORMAT_6, Formats};
 use trellis_replica::Seat;
 
 use crate::{ClusterMap, Refusal, check_name};
@@ -18,6 +18,19 @@ impl ClusterMap {
     /// What the region is called now. A name that no region has had stays as it is.
     pub(crate) fn present_name<'a>(&'a self, region: &'a str) -> &'a str {
         self.seat_named(region).map_or(region, |seat| &self.regions[seat.index()])
+    }
+
+    /// What to send a build in place of this encoded map, if that will not do.
+    ///
+    /// One from before format 6 passes over a map whose regions differ from its own, and so would never learn that it must
+    /// stop. It gets the regions' first names. It saves no such map, since that requires a format which it lacks.
+    pub fn encoding_for(build: Formats, encoded: &[u8]) -> Option<Vec<u8>> {
+        let map = (build.newest < FORMAT_6).then(|| Self::decode(encoded))?;
+        let mut map = map.ok().filter(|it| !it.old_region_names.is_empty())?;
+        for (_, first_name) in map.charter.shape.founders.clone() {
+            map.name_seat(map.seat_named(&first_name)?, &first_name);
+        }
+        Some(map.encode())
     }
 
     pub(crate) fn rename_region(&mut self, from: &str, to: &str) -> Result<bool, Refusal> {
@@ -39,11 +52,15 @@ impl ClusterMap {
             let region = self.regions[other.index()].clone();
             return Err(Refusal::RegionNameTaken { name: to.into(), region });
         }
+        self.name_seat(seat, to);
+        Ok(true)
+    }
+
+    fn name_seat(&mut self, seat: Seat, to: &str) {
+        let from = std::mem::replace(&mut self.regions[seat.index()], to.into());
         let members = self.members.values_mut().chain(self.former.iter_mut().map(|(_, member)| member));
         members.filter(|member| member.region == from).for_each(|member| member.region = to.into());
-        self.regions[seat.index()] = to.into();
+        self.old_region_names.insert(from, seat);
         self.old_region_names.remove(to);
-        self.old_region_names.insert(present, seat);
-        Ok(true)
     }
 }

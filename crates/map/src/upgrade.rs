@@ -6,12 +6,16 @@
 
 use std::collections::BTreeMap;
 
-use trellis_format::{ClusterFormat, Format};
+use trellis_format::{ClusterFormat, Format, Formats};
 use trellis_mesh::NodeId;
 
 use crate::{Change, ClusterMap, Introduction, Member, Role};
 
 const MAX_CAUSES_NAMED: usize = 10;
+const LAGS: &str = "has yet to save the map";
+
+/// What each member's address has just answered, or why it did not.
+type Survey = BTreeMap<NodeId, Result<Introduction, String>>;
 
 /// Why an upgrade cannot be finalised now.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +29,10 @@ pub enum NotReady {
          Run the new build on every member, or remove those that are gone, and finalise again"
     )]
     Unfinished(Format, String),
+    #[error(
+        "the cluster has format {0}, but some nodes may still refuse what that brings: {1}. Finalise again"
+    )]
+    Unspread(Format, String),
 }
 
 impl ClusterMap {
@@ -35,13 +43,36 @@ impl ClusterMap {
 
     /// The next change towards the newest format that any member supports, or `None` once that is written.
     ///
-    /// `survey` has what each member's address has just answered, or why it did not. No earlier answer will do, since a
-    /// silent node may have been rolled back.
-    pub fn finalising_step(
-        &self,
-        survey: &BTreeMap<NodeId, Result<Introduction, String>>,
-    ) -> Result<Option<Change>, NotReady> {
-        let answer_of = |node| match survey.get(&node) {
+    /// The survey must be a fresh one, since a silent node may have been rolled back.
+    pub fn finalising_step(&self, survey: &Survey) -> Result<Option<Change>, NotReady> {
+        let ClusterFormat { written, required } = self.format;
+        let answers = self.members_to_upgrade().flat_map(|(node, _)| self.answer_of(node, survey));
+        let target = answers.map(|(formats, _)| formats.newest).fold(required, Format::max);
+        let causes = self.causes(survey, |formats, epoch| match () {
+            () if formats.newest < target => {
+                Some(format!("runs a build that supports only {formats}, not {target}"))
+            }
+            () => (written < required && epoch < self.epoch).then(|| LAGS.into()),
+        });
+        match causes {
+            None => {
+                let require = (required < target).then_some(Change::RequireFormat(target));
+                Ok(require.or((written < target).then_some(Change::WriteFormat(target))))
+            }
+            Some(causes) if written < required => Err(NotReady::Unfinished(required, causes)),
+            Some(causes) => Err(NotReady::Builds(causes)),
+        }
+    }
+
+    /// Whether every member goes by this map, or a later one.
+    pub fn check_finalised(&self, survey: &Survey) -> Result<(), NotReady> {
+        let causes = self.causes(survey, |_, epoch| (epoch < self.epoch).then(|| LAGS.into()));
+        causes.map_or(Ok(()), |causes| Err(NotReady::Unspread(self.format.written, causes)))
+    }
+
+    /// The formats of the member's build, and the epoch of its map.
+    fn answer_of(&self, node: NodeId, survey: &Survey) -> Result<(Formats, u64), String> {
+        match survey.get(&node) {
             Some(Ok(it @ Introduction { role: Role::Member { cluster, node: its, epoch }, .. }))
                 if (*cluster, *its) == (self.charter.id, node) =>
             {
@@ -49,38 +80,22 @@ impl ClusterMap {
             }
             Some(Err(reason)) => Err(format!("does not answer ({reason})")),
             _ => Err("does not run as a member at its address".to_owned()),
-        };
-        let ClusterFormat { written, required } = self.format;
-        let answers = self.members_to_upgrade().flat_map(|(node, _)| answer_of(node));
-        let target = answers.map(|(formats, _)| formats.newest).fold(required, Format::max);
+        }
+    }
+
+    /// Names the members that gave no answer, and those with whose answer `fault` finds fault.
+    fn causes(&self, survey: &Survey, fault: impl Fn(Formats, u64) -> Option<String>) -> Option<String> {
         let cause = |(node, member): (NodeId, &Member)| {
-            let cause = match answer_of(node) {
-                Err(cause) => cause,
-                Ok((formats, _)) if formats.newest < target => {
-                    format!("runs a build that supports only {formats}, not {target}")
-                }
-                Ok((_, epoch)) if written < required && epoch < self.epoch => {
-                    "has yet to save the map".into()
-                }
-                Ok(_) => return None,
-            };
+            let cause =
+                self.answer_of(node, survey).map_or_else(Some, |(formats, epoch)| fault(formats, epoch))?;
             Some(format!("{} {cause}", member.name))
         };
         let mut causes = Vec::from_iter(self.members_to_upgrade().filter_map(cause));
-        if causes.is_empty() {
-            let require = (required < target).then_some(Change::RequireFormat(target));
-            return Ok(require.or((written < target).then_some(Change::WriteFormat(target))));
-        }
         if causes.len() > MAX_CAUSES_NAMED {
             let rest = causes.split_off(MAX_CAUSES_NAMED);
             causes.push(format!("and {} more", rest.len()));
         }
-        let causes = causes.join("; ");
-        Err(if written < required {
-            NotReady::Unfinished(required, causes)
-        } else {
-            NotReady::Builds(causes)
-        })
+        (!causes.is_empty()).then(|| causes.join("; "))
     }
 
     pub(crate) fn require_format(&mut self, format: Format) -> bool {

@@ -54,6 +54,9 @@ pub struct ServeArgs {
     /// Replace a neighbour that has been silent for this long; 0 is never [default: 600]
     #[arg(long, value_name = "SECONDS")]
     pub replace_after_s: Option<u64>,
+    /// Let the cluster finalise an upgrade by itself once this node has run the new build for so long; 0 is never [default: 86400]
+    #[arg(long, value_name = "SECONDS")]
+    pub finalise_after_s: Option<u64>,
     /// How many replicas may begin to move each second in the whole cluster, while it is in use [default: 10]
     #[arg(long, value_name = "N")]
     pub moves_per_s: Option<u32>,
@@ -187,6 +190,7 @@ pub struct Config {
     pub region: Option<String>,
     pub advertise: Option<String>,
     pub replace_after_s: u64,
+    pub finalise_after_s: u64,
     pub moves_per_s: u32,
 }
 
@@ -234,6 +238,7 @@ impl Default for Config {
             region: None,
             advertise: None,
             replace_after_s: 600,
+            finalise_after_s: 24 * 3600,
             moves_per_s: 10,
         }
     }
@@ -308,6 +313,7 @@ impl Config {
             region: args.region.or(file.region),
             advertise: args.advertise.or(file.advertise),
             replace_after_s: args.replace_after_s.unwrap_or(file.replace_after_s),
+            finalise_after_s: args.finalise_after_s.unwrap_or(file.finalise_after_s),
             moves_per_s: args.moves_per_s.unwrap_or(file.moves_per_s),
         };
         for list in [&mut config.join, &mut config.allowed_hosts, &mut config.allowed_origins] {

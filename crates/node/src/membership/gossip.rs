@@ -112,8 +112,9 @@ pub fn adopt(node: &Node, map: ClusterMap, encoded: Bytes) {
     let told = &contacts(&map, node.id) | &contacts(&old, node.id);
     let news = Message::Epoch { epoch: map.epoch, echo: Echo::None };
     node.membership.reception.set_map(encoded);
-    node.membership.introduce(node.id, &map);
     node.adopt(map);
+    // Whoever hears this epoch may tell clients to rely on the map.
+    node.membership.introduce(node.id, &current(node));
     news.send(node, told);
 }
 

@@ -6,7 +6,8 @@
 //! harm: one compare-and-set fails. A new map then spreads by `gossip`, and each node keeps it on `disk`.
 //!
 //! A node gets its first map on `arrival`, by asking at other nodes' `reception`, and its `scout` goes on asking there.
-//! An operator's `commands` become wishes like any other, and so does finalising an `upgrade`.
+//! An operator's `commands` become wishes like any other, and so does finalising an `upgrade`, which
+//! also happens by itself after a `probation`.
 
 mod arrival;
 mod commands;
@@ -15,6 +16,7 @@ mod gossip;
 mod message;
 mod namesakes;
 mod pace;
+mod probation;
 mod reception;
 mod register;
 mod report;
@@ -136,6 +138,11 @@ impl Membership {
         self.reception.config()
     }
 
+    /// Until this node lets the cluster finalise by itself. None if it holds that off.
+    pub fn probation_left(&self) -> Option<Duration> {
+        self.reception.probation_left()
+    }
+
     /// Why this node answers no client, if so. It does not even pass requests on: those who ask a copy of a node, such
     /// as one that was made for a rehearsal, may not mean the cluster that the copy has found.
     pub fn why_closed(&self) -> Option<&'static str> {
@@ -183,6 +190,7 @@ pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
             report::announce_when_settled(&node),
             publish_losses(&node),
             reserve::tend(&node),
+            probation::run(&node),
             steward::run(&node),
             steward::hold_inquests(&node)
         )

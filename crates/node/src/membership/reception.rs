@@ -24,6 +24,7 @@ use super::lock;
 use crate::Config;
 use crate::map::ClusterMap;
 use crate::secret::Secret;
+use crate::worker::uptime;
 
 const TAG_BYTES: usize = 32;
 const ASKED_AT_ONCE: usize = 64;
@@ -104,6 +105,9 @@ pub struct Answer {
     pub has_settled: bool,
     /// The number that the asker may take without a change of the map. See [`Reception::give_up`].
     pub vacancy: Option<NodeId>,
+    /// See [`Reception::probation_left`]. It follows the reply, where an older build neither writes nor reads it.
+    #[serde(skip)]
+    pub probation_left: Option<Duration>,
 }
 
 impl Answer {
@@ -154,6 +158,8 @@ struct State {
     copies: BTreeMap<NodeId, u64>,
     /// [`Answer::since_entry`], as it was at that moment.
     since_entry: Option<(Duration, Instant)>,
+    /// An uptime.
+    probation_end: Option<Duration>,
 }
 
 /// An operator's word that a node's disk is gone, which the map could not record.
@@ -209,6 +215,7 @@ impl Reception {
                 suspects,
                 copies,
                 since_entry: None,
+                probation_end: None,
             }),
             has_news: Notify::new(),
             has_suspects: Notify::new(),
@@ -239,6 +246,15 @@ impl Reception {
 
     pub fn set_time_since_entry(&self, time: Option<Duration>) {
         lock(&self.state).since_entry = time.map(|time| (time, Instant::now()));
+    }
+
+    pub fn set_probation_end(&self, uptime: Duration) {
+        lock(&self.state).probation_end = Some(uptime);
+    }
+
+    /// Until this node lets the cluster finalise by itself. None if it holds that off.
+    pub fn probation_left(&self) -> Option<Duration> {
+        lock(&self.state).probation_end.map(|end| end.saturating_sub(uptime()))
     }
 
     pub fn is_founding(&self) -> bool {
@@ -383,6 +399,8 @@ impl Reception {
         let map = lacks_map.then(|| state.encoded_map.clone());
         let (is_founding, has_settled) = (state.is_founding, state.has_settled);
         drop(state);
+        let map =
+            map.map(|encoded| ClusterMap::encoding_for(asker.formats, &encoded).map_or(encoded, Bytes::from));
         let in_reach = if asker.cluster().is_none() { in_reach() } else { Vec::new() };
         let answer = Answer {
             from,
@@ -394,12 +412,13 @@ impl Reception {
             is_founding,
             has_settled,
             vacancy,
+            probation_left: None,
         };
         Some((self.sign_reply(tag, &Reply::Answer(answer)), asker, change))
     }
 
     fn sign_reply(&self, question_tag: &[u8], reply: &Reply) -> Vec<u8> {
-        let reply = encode(reply);
+        let reply = encode(&(reply, self.probation_left()));
         let signature = hmac::sign(&self.key, &[b"answer", question_tag, &reply].concat());
         [signature.as_ref(), &reply].concat()
     }
@@ -439,10 +458,11 @@ impl Reception {
         };
         let (_, answer) =
             bytes.split_at_checked(TAG_BYTES).filter(is_signed).ok_or(NoAnswer::OtherSecret(None))?;
-        match postcard::from_bytes(answer).map_err(|_| silent("it runs another build"))? {
+        let (reply, rest) = postcard::take_from_bytes(answer).map_err(|_| silent("it runs another build"))?;
+        match reply {
             Reply::Answer(answer) => {
                 self.note(&answer.from);
-                Ok(answer)
+                Ok(Answer { probation_left: postcard::from_bytes(rest).unwrap_or_default(), ..answer })
             }
             Reply::OtherName(stranger) => Err(NoAnswer::OtherSecret(Some(stranger.into()))),
         }

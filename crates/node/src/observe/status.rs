@@ -25,6 +25,9 @@ pub struct NodeStatus {
     /// As its map has it.
     #[serde(default)]
     pub cluster_format: ClusterFormat,
+    /// For how much longer it keeps the cluster from finalising an upgrade by itself. None if it holds that off.
+    #[serde(default)]
+    pub finalises_in_s: Option<u64>,
     pub uptime_s: f64,
     /// Of the cluster map.
     pub epoch: u64,
@@ -173,6 +176,7 @@ impl NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             formats: Formats::SUPPORTED,
             cluster_format: map.format,
+            finalises_in_s: node.membership.probation_left().map(|it| it.as_secs()),
             uptime_s: uptime().as_secs_f64(),
             epoch: map.epoch,
             awaited_nodes: map.awaited().len(),
