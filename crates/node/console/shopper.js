@@ -18,6 +18,7 @@ const MAY_BE_A_COPY = "If the browser sent it twice, the first may yet take effe
 export class Shopper {
   #tokens = new Set();
   #round = 0;
+  #items = {};
   #free = [];
   #watching;
   #drawn;
@@ -58,7 +59,7 @@ export class Shopper {
   }
 
   #show(list) {
-    this.#round = list.round;
+    [this.#round, this.#items] = [list.round, list.items];
     // An erase, too, opens a new round, and the log names items.
     for (const line of this.card.querySelectorAll(".log li")) if (Number(line.dataset.round) < list.round) line.remove();
     this.#free = Object.keys(list.items).filter((item) => !Object.hasOwn(list.claims, item));
@@ -106,9 +107,10 @@ export class Shopper {
   }
 
   #checkOut() {
-    const tell = ({ receipt }) =>
-      receipt ? `Bought ${Object.keys(receipt.items).join(", ") || "nothing"}` : "That round is already over";
-    this.#send("checkout", { shopper: this.name, round: this.#round }, tell);
+    const tell = ({ verdict, receipt }) =>
+      ({ lost: "That round is already over", changed: "Bought nothing: the list has just changed" })[verdict] ??
+      `Bought ${Object.keys(receipt.items).join(", ") || "nothing"}`;
+    this.#send("checkout", { shopper: this.name, round: this.#round, expect: this.#items }, tell);
   }
 
   async #send(verb, fields, tell) {

@@ -3,7 +3,7 @@
 import { type Decided, type Edit, type List, Refused, TrellisError, Unknown } from "trellis-client";
 import { hasEnded, noteClaimEnd } from "./claim-ends";
 import { type Item, nameOf } from "./model";
-import { noteKeep, noteRelease } from "./releases";
+import { dropSettledReleases, noteRelease, settleRelease } from "./releases";
 import { client, outbox, session, settings } from "./trellis";
 
 export interface Notice {
@@ -41,6 +41,7 @@ const claimHasChanged =
 async function hold(verb: "claim" | "keep", key: string): Promise<Decided> {
   const earliestEnd = Date.now() + 1000 * Number(seconds);
   const decided = await session[verb](key, shopper, { forSeconds: Number(seconds) });
+  if (decided.outcome.verdict === "won") dropSettledReleases(key);
   const end = decided.list?.claimEnds.get(key);
   if (end && ["won", "kept"].includes(decided.outcome.verdict)) noteClaimEnd(end, earliestEnd);
   return decided;
@@ -64,10 +65,7 @@ export const claim = ({ key, name, holder, claimEnd }: Item): Action =>
 /** To release and claim again would let another shopper in between. */
 export const keep = ({ key, name, holder, claimEnd }: Item): Action =>
   order(
-    () => {
-      noteKeep(key, claimEnd);
-      return hold("keep", key);
-    },
+    () => hold("keep", key),
     claimHasChanged(key, holder, claimEnd),
     ({ outcome: { verdict, position } }) =>
       verdict === "kept" ? undefined : { words: `You no longer have ${name}.`, until: (list) => list.position > position },
@@ -75,17 +73,20 @@ export const keep = ({ key, name, holder, claimEnd }: Item): Action =>
 
 export const release = ({ key, holder, claimEnd }: Item): Action =>
   order(
-    () => {
-      const forget = noteRelease({ id: client.newId(), key, claimEnd });
-      return session.release(key, shopper).catch((error: unknown) => {
-        if (error instanceof Refused) forget();
+    async () => {
+      const id = client.newId();
+      noteRelease(id, key);
+      const decided = await session.release(key, shopper).catch((error: unknown) => {
+        if (error instanceof Refused) settleRelease(id, 0);
         throw error;
       });
+      settleRelease(id, decided.outcome.position);
+      return decided;
     },
     claimHasChanged(key, holder, claimEnd),
   );
 
-/** It names the round and the items that the shopper saw, so it cannot buy what has been added since. */
+/** It names the round and the items that the shopper saw, so it cannot buy what has been added or reworded since. */
 export function checkOut({ round, items }: List): Action {
   const until = (list: List) => list.round > round;
   return order(

@@ -79,31 +79,6 @@ export function SlowButton({ act, ...rest }: SlowButtonProps) {
   return <button {...rest} type="button" aria-busy={isBusy} onClick={onClick} />;
 }
 
-const DOUBLE_CLICK_MS = 500;
-const SAME_SPOT_PX = 16;
-
-/**
- * The first click of a double click changes what is under the pointer: the next row moves up, "I’ll get it" becomes
- * "Release", or the next round opens. So the second counts only on the same button, and only if that is `data-repeats`.
- */
-export function ignoreDoubleClicks(): void {
-  let last: { button: Element; event: MouseEvent } | undefined;
-  function onClick(event: MouseEvent): void {
-    const button = (event.target as Element).closest("button, a");
-    if (!button) return;
-    const isSame = button === last?.button;
-    const isSoon = last && event.timeStamp - last.event.timeStamp < DOUBLE_CLICK_MS;
-    // A key's click has no place, and a `detail` of 0.
-    const isNear = last && event.detail > 0 && Math.hypot(event.x - last.event.x, event.y - last.event.y) < SAME_SPOT_PX;
-    const isSecond = event.detail > 1 || (isSoon && (isSame || isNear));
-    if (isSecond && !(isSame && button.hasAttribute("data-repeats"))) {
-      event.stopPropagation();
-      event.preventDefault();
-    } else last = { button, event };
-  }
-  addEventListener("click", onClick, { capture: true });
-}
-
 export const Avatar = ({ name }: { name: string }) => (
   <span class="avatar" aria-hidden="true">
     {Array.from(name)[0]}

@@ -2,7 +2,7 @@ import { useCallback } from "preact/hooks";
 import type { List } from "trellis-client";
 import { Avatar } from "./controls";
 import { useLatest } from "./hooks";
-import { LISTS, titleOf } from "./model";
+import { itemsOf, LISTS, titleOf } from "./model";
 import { otherList, regions, settings } from "./trellis";
 
 const CLAIM_TIMES = { 10: "10 seconds", 900: "15 minutes", 3600: "an hour" };
@@ -26,7 +26,7 @@ export function Header({ list, status }: { list: List; status: "Online" | "Sendi
 
 const Link = ({ name, list }: { name: string; list?: List }) => (
   <a href={`?${new URLSearchParams({ ...settings, list: name })}`} aria-current={name === settings.list ? "page" : undefined}>
-    <span>{(list && titleOf(list)) || "Untitled"}</span> <small>{list?.items.size}</small>
+    <span>{(list && titleOf(list)) || "Untitled"}</span> <small>{list && itemsOf(list).length}</small>
   </a>
 );
 

@@ -1,6 +1,7 @@
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import type { List } from "trellis-client";
 import type { Notice } from "./actions";
+import { askAbout, releaseInDoubt } from "./releases";
 import { client, session } from "./trellis";
 
 const RETRY_MS = 2000;
@@ -64,6 +65,16 @@ export function useStored<T>(read: () => T): T {
     return () => stop.abort();
   }, []);
   return read();
+}
+
+/** Finds out what came of the releases that got no answer, one after another. */
+export function useSettlingOfReleases(): void {
+  const release = useStored(releaseInDoubt);
+  useEffect(() => {
+    if (!release) return;
+    const ask = () => askAbout(release);
+    return keepTrying(ask, () => {}, release.mayRunUntil - Date.now());
+  }, [release?.id]);
 }
 
 export function useOnline(): boolean {

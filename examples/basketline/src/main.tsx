@@ -3,9 +3,10 @@
 import { render } from "preact";
 import { type Action, checkOut, edit } from "./actions";
 import { hasEnded } from "./claim-ends";
-import { count, ignoreDoubleClicks, SlowButton, Text } from "./controls";
+import { ignoreDoubleClicks, ignoreSlippedClicks } from "./clicks";
+import { count, SlowButton, Text } from "./controls";
 import { Header } from "./header";
-import { useLatest, useNotice, useNow, useOnline } from "./hooks";
+import { useLatest, useNotice, useNow, useOnline, useSettlingOfReleases } from "./hooks";
 import { addOne, dropOldSpares, folded, itemsOf, newItem, retitle, titleOf } from "./model";
 import { Receipts } from "./receipts";
 import { Row } from "./row";
@@ -19,6 +20,7 @@ function App() {
   const [notice, setNotice] = useNotice(list);
   const [items, title] = [itemsOf(list), titleOf(list)];
   const now = useNow();
+  useSettlingOfReleases();
   const claimed = items.filter(({ holder, claimEnd }) => holder !== undefined && !hasEnded(claimEnd, now));
   const byName = Map.groupBy(items, ({ name }) => folded(name));
   const named = (name: string) => byName.get(folded(name)) ?? [];
@@ -72,6 +74,7 @@ function App() {
               key={item.key}
               item={item}
               round={list.round}
+              position={list.position}
               isPending={pending.has(item.key)}
               isDuplicate={named(item.name).length > 1}
               run={run}
@@ -113,6 +116,7 @@ const Notice = ({ words, close }: { words: string; close: () => void }) => (
   </p>
 );
 
+ignoreSlippedClicks();
 ignoreDoubleClicks();
 render(<App />, document.body);
 await navigator.serviceWorker.register("offline.js", { type: "module" });

@@ -9,6 +9,9 @@ const SPARE = "name of ";
 /** Of items that have left the list. */
 const MAX_SPARES = 200;
 
+/** An item that no shopper sees. It counts the changes of names and notes. No other key has a space. */
+const REWORDINGS = "changes of names and notes";
+
 export interface Item {
   /** What Trellis calls the item. It never changes, so a claim outlasts a rename. */
   key: string;
@@ -25,7 +28,8 @@ export const nameOf = (holder: string | undefined): string => (holder === "" ? "
 
 /** Oldest first, since keys begin with their time. It reads a receipt as well as a list. */
 export function itemsOf({ items, fields, itemFields, claims, claimEnds }: Contents & Partial<List>): Item[] {
-  return Array.from(items, ([key, quantity]) => {
+  const shown = Array.from(items).filter(([key]) => key !== REWORDINGS);
+  return shown.map(([key, quantity]) => {
     const own = itemFields.get(key);
     const name = own?.get("name") ?? own?.get("added_as") ?? fields.get(SPARE + key) ?? "Unnamed item";
     return { key, name, note: own?.get("note") ?? "", quantity, holder: claims.get(key), claimEnd: claimEnds?.get(key) };
@@ -46,6 +50,9 @@ export const rename = (key: string, text: string): Edit[] => [
   { op: "put", item: key, field: "name", text },
   { op: "put", field: SPARE + key, text },
 ];
+
+/** A checkout's `expect` compares only quantities. So a new name or note changes one too, and cannot be bought unseen. */
+export const reword = (edits: Edit[]): Edit[] => [...edits, { op: "add", item: REWORDINGS }];
 
 /** A few at a time, oldest first, to go in a batch with a new item. */
 export function dropOldSpares({ items, fields }: Contents): Edit[] {

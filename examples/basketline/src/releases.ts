@@ -1,10 +1,22 @@
 // A release can take effect though this device never hears of it, and somebody else may then win the item. So each is
-// stored before it is sent, and no tab says "You have it" of that claim again. A later claim of the item has another end.
+// stored before it is sent, and no tab says "You have it" until its list is new enough to show what came of the release.
 
-const KEY = "basketline/releases";
+import { DEADLINE_MS, session, settings } from "./trellis";
+
+const KEY = `basketline/releases/${settings.list}/${settings.shopper}`;
 const MAX_KEPT = 200;
+/** No node keeps a request waiting for longer. */
+const LONGEST_WAIT_MS = 5000;
 
-type Release = { id: string; key: string; claimEnd?: number; isOfAnyEnd?: boolean };
+interface Release {
+  id: string;
+  key: string;
+  /** By this device's clock. */
+  mayRunUntil: number;
+  /** A list at this position, or a later one, shows whether it took effect. */
+  shownFrom?: number;
+}
+
 const stored = (): Release[] => JSON.parse(localStorage.getItem(KEY) ?? "[]");
 
 function store(releases: Release[]): void {
@@ -13,15 +25,24 @@ function store(releases: Release[]): void {
   dispatchEvent(new Event("storage"));
 }
 
-/** The claims whose end a keep may have moved. Until the list shows that, a release cannot tell which end it is of. */
-const kept = new Set<string>();
-export const noteKeep = (key: string, claimEnd?: number): void => void kept.add(`${key} ${claimEnd}`);
+export const noteRelease = (id: string, key: string): void =>
+  store([...stored(), { id, key, mayRunUntil: Date.now() + DEADLINE_MS + LONGEST_WAIT_MS }]);
 
-/** Gives the function to call if this try turns out to have had no effect. */
-export function noteRelease(release: Release): () => void {
-  store([...stored(), { ...release, isOfAnyEnd: kept.has(`${release.key} ${release.claimEnd}`) }]);
-  return () => store(stored().filter(({ id }) => id !== release.id));
+/** A release that was refused shows in any list, so from position 0. */
+export const settleRelease = (id: string, shownFrom: number): void =>
+  store(stored().map((release) => (release.id === id ? { ...release, shownFrom } : release)));
+
+/** The shopper has won the item anew. */
+export const dropSettledReleases = (key: string): void =>
+  store(stored().filter((release) => release.key !== key || release.shownFrom === undefined));
+
+/** One that has had no answer so far, in any tab or visit. */
+export const releaseInDoubt = (): Release | undefined => stored().find(({ shownFrom }) => shownFrom === undefined);
+
+/** Call it once the release can no longer run. A majority then knows what came of it. */
+export async function askAbout({ id }: Release): Promise<void> {
+  settleRelease(id, (await session.read({ ordered: true })).list.position);
 }
 
-export const mayBeReleased = (key: string, claimEnd?: number): boolean =>
-  stored().some((release) => release.key === key && (release.isOfAnyEnd || release.claimEnd === claimEnd));
+export const mayBeReleased = (key: string, position: number): boolean =>
+  stored().some((release) => release.key === key && position < (release.shownFrom ?? Infinity));

@@ -2,29 +2,30 @@ import { type Action, claim, edit, keep, release } from "./actions";
 import { hasEnded, millisLeft } from "./claim-ends";
 import { Avatar, SlowButton, Text } from "./controls";
 import { useNow, useStored } from "./hooks";
-import { addOne, type Item, nameOf, removeItem, rename, setNote, takeOne } from "./model";
+import { addOne, type Item, nameOf, removeItem, rename, reword, setNote, takeOne } from "./model";
 import { mayBeReleased } from "./releases";
 import { settings } from "./trellis";
 
 interface Props {
   item: Item;
   round: number;
+  position: number;
   isPending: boolean;
   isDuplicate: boolean;
   run: (action: Action) => Promise<void>;
 }
 
-export function Row({ item, round, isPending, isDuplicate, run }: Props) {
+export function Row({ item, round, position, isPending, isDuplicate, run }: Props) {
   const { key, name, note, quantity, holder } = item;
   const isMine = holder === settings.shopper;
   const [isHeld, mayRelease] = [holder !== undefined, isMine || holder === ""];
-  const saveName = (text: string) => (text ? run(edit(rename(key, text))) : undefined);
+  const saveName = (text: string) => (text ? run(edit(reword(rename(key, text)))) : undefined);
   return (
     <li class="row" aria-label={name} data-pending={isPending}>
       <div class="texts">
         <Text class="name" label="Name" placeholder="Name" value={name} generation={round} save={saveName} />
         {isPending && <span class="tag pending">Not sent yet</span>}
-        {isMine && <MoreTime item={item} run={run} />}
+        {isMine && <MoreTime item={item} position={position} run={run} />}
         {isDuplicate && <span class="tag">Listed twice</span>}
         <Text
           class="note"
@@ -32,7 +33,7 @@ export function Row({ item, round, isPending, isDuplicate, run }: Props) {
           placeholder="Add a note"
           value={note}
           generation={round}
-          save={(text) => run(edit(setNote(key, text)))}
+          save={(text) => run(edit(reword([setNote(key, text)])))}
         />
       </div>
       <div class="stepper">
@@ -56,7 +57,7 @@ export function Row({ item, round, isPending, isDuplicate, run }: Props) {
         {holder !== undefined ? (
           <>
             <Avatar name={nameOf(holder)} />
-            <Holder item={item} />
+            <Holder item={item} position={position} />
             {mayRelease && <u>Release</u>}
           </>
         ) : (
@@ -71,8 +72,8 @@ export function Row({ item, round, isPending, isDuplicate, run }: Props) {
 }
 
 /** Only in a claim's second half, so that it never ends sooner than another page shows. */
-function MoreTime({ item, run }: Pick<Props, "item" | "run">) {
-  const wasReleased = useStored(() => mayBeReleased(item.key, item.claimEnd));
+function MoreTime({ item, position, run }: Pick<Props, "item" | "position" | "run">) {
+  const wasReleased = useStored(() => mayBeReleased(item.key, position));
   const isDue = millisLeft(item.claimEnd ?? Infinity, useNow()) < 500 * Number(settings.seconds);
   return isDue && !wasReleased ? (
     <SlowButton class="more" act={() => run(keep(item))}>
@@ -85,9 +86,9 @@ function MoreTime({ item, run }: Pick<Props, "item" | "run">) {
  * A page that is cut off still has a claim in its list when that has ended, and somebody else has won the item. So it
  * goes by the clock, and stops saying "You have it" a tick early. Nor does it say so once it has sent a release.
  */
-function Holder({ item: { key, holder: name, claimEnd } }: { item: Item }) {
+function Holder({ item: { key, holder: name, claimEnd }, position }: Pick<Props, "item" | "position">) {
   const end = claimEnd ?? Infinity;
-  const wasReleased = useStored(() => mayBeReleased(key, claimEnd));
+  const wasReleased = useStored(() => mayBeReleased(key, position));
   const now = useNow();
   const seconds = Math.floor(millisLeft(end, now) / 1000);
   const [isMe, isOver] = [name === settings.shopper, hasEnded(end, now)];

@@ -17,8 +17,9 @@ export const settings = {
   list: LISTS.find((list) => list === query.get("list")) ?? LISTS[0],
 };
 
+export const DEADLINE_MS = 8000;
 // Only one region's node, so that a cut shows. Given all five, the client would take a claim to the majority by itself.
-export const client = new Client(REGIONS[settings.region] ?? [], { deadlineMs: 8000 });
+export const client = new Client(REGIONS[settings.region] ?? [], { deadlineMs: DEADLINE_MS });
 const store = new IndexedDbStore(`basketline/${settings.shopper}`);
 
 /** Claims, releases, checkouts and receipts go through the session, and need a connection. */

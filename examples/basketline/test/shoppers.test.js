@@ -201,10 +201,11 @@ test("the claim of a shopper who vanishes ends by itself, and text stays text", 
   for (const { page } of [ann, elsewhere]) assert.equal(await page.locator("img:not(.brand img)").count(), 0);
 });
 
+const nodeIn = (name) => JSON.parse(readFileSync(join(dir, "cluster.json"))).nodes.find(({ region }) => region === name);
+
 /** Sends an operation to a node that no shopper uses, until it succeeds. */
 async function postInTheSouth(path, body) {
-  const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json")));
-  const url = `http://${nodes.find(({ region }) => region === "south").http}${path}`;
+  const url = `http://${nodeIn("south").http}${path}`;
   await eventually(async () => (await fetch(url, { method: "POST", body })).ok, true);
 }
 
@@ -412,6 +413,83 @@ test("a checkout buys nothing if the list has changed since the shopper looked",
   await bob.page.getByText("2 items, 0 claimed").waitFor();
   await checksOut(ann);
   await bob.page.getByText("2 items, checked out by Ann").waitFor();
+});
+
+for (const [label, row] of [
+  ["Name", "Caviar | 1"],
+  ["Note", "Lemons | Caviar | 1"],
+]) {
+  test(`a checkout buys nothing if a ${label.toLowerCase()} has changed since the shopper looked`, async (t) => {
+    const [ann, bob] = await coupleWith(t, ["Lemons"]);
+    // Her checkout reaches her node only once that has his edit.
+    let request;
+    await ann.page.context().route("**/checkout", (route) => {
+      request ??= route.request();
+      return route.abort();
+    });
+    await ann.insists(ann.page.getByRole("main"), "footer button", () => request !== undefined);
+    await bob.type(bob.row("Lemons").getByLabel(label), "Caviar");
+    await ann.sees(row);
+    const send = async () => (await fetch(request.url(), { method: "POST", body: request.postData() })).json();
+    await eventually(async () => (await send()).outcome?.verdict, "changed");
+    await ann.page.context().unrouteAll({ behavior: "wait" });
+    await ann.page.getByRole("link", { name: "Untitled 1" }).waitFor();
+    await checksOut(ann);
+    await bob.page.getByText("1 item, checked out by Ann").waitFor();
+  });
+}
+
+test("a release that overtakes a keep does not mark a later claim as let go", async (t) => {
+  const [ann] = await coupleWith(t, ["Tea"]);
+  await claims(ann, "Tea");
+  const later = await shopper(t, { shopper: "Ann", region: "west", list: "basketline/party", seconds: 7200 });
+  let isKeeping = false;
+  await later.page.context().route("**/keep", () => {
+    isKeeping = true;
+  });
+  await later.insists(later.row("Tea"), ".more", () => isKeeping);
+  await later.insists(later.row("Tea"), ".mine", () => later.row("Tea").locator(".mine").isHidden());
+  await claims(later, "Tea");
+  await later.page.reload();
+  await later.sees("Tea | 1 | You have it");
+});
+
+test("a claim whose release was sent behind a cut is shown to stand after the heal", async (t) => {
+  const [, bob] = await coupleWith(t, ["Tea"]);
+  await claims(bob, "Tea");
+  order("cut", "east");
+  t.after(() => order("heal"));
+  const takesClaims = async () => (await fetch(`http://${nodeIn("east").http}/readyz/ordered`)).ok;
+  await eventually(takesClaims, false);
+  await bob.insists(bob.row("Tea"), ".mine", shows(bob.page, "The east region is cut off"));
+  await bob.sees("Tea | 1 | Letting go");
+  order("heal");
+  await bob.sees("Tea | 1 | You have it");
+});
+
+test("a click that was meant for Check out does not hit a row that has just arrived", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Tea"]);
+  const button = ann.page.getByRole("button", { name: "Check out" });
+  await button.hover();
+  const [aim, remove] = [await button.boundingBox(), await ann.row("Tea").getByLabel("Remove").boundingBox()];
+  const spot = { x: remove.x + remove.width / 4, y: aim.y + aim.height / 2 };
+  await ann.page.mouse.move(spot.x, spot.y);
+  await ann.page.evaluate(() => {
+    const note = () => (window.arrived ??= document.querySelector(".row[aria-label=Jam]") && Date.now());
+    new MutationObserver(note).observe(document.body, { subtree: true, childList: true });
+  });
+  await bob.add("Jam");
+  await ann.sees("Tea | 1", "Jam | 1");
+  const hit = await ann.page.evaluate(({ x, y }) => document.elementFromPoint(x, y).closest("button")?.ariaLabel, spot);
+  assert.equal(hit, "Remove");
+
+  // The click carries its own time, so a busy machine cannot make it late.
+  const devtools = await ann.page.context().newCDPSession(ann.page);
+  const click = { ...spot, button: "left", clickCount: 1, timestamp: (await ann.page.evaluate("arrived")) / 1000 + 0.1 };
+  for (const type of ["mousePressed", "mouseReleased"]) await devtools.send("Input.dispatchMouseEvent", { type, ...click });
+  // The outbox sends in order.
+  await ann.press("Tea", "One more");
+  await bob.sees("Tea | 2", "Jam | 1");
 });
 
 test("a shopper gets more time for a claim, and another sees its new end", async (t) => {

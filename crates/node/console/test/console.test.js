@@ -249,6 +249,19 @@ for (const [how, doubleClick] of Object.entries(doubleClicks)) {
   });
 }
 
+test("a checkout buys nothing if an item has come that the shopper has not seen", async (context) => {
+  const [page, ann] = await openWith(context, ["tea"]);
+  // At her own node, so that the checkout is sure to see it.
+  await page.route(/\/checkout$/, async (route) => {
+    const added = await fetch(route.request().url().replace(/checkout$/, "add"), { method: "POST", body: '{"item": "caviar"}' });
+    assert.ok(added.ok);
+    await route.continue();
+  });
+  await press(ann, "Check out");
+  assert.equal(await ann.getByText(/^Bought/).textContent(), "Bought nothing: the list has just changed");
+  await eventually(items(ann), ["caviar | 1", "tea | 1"]);
+});
+
 test("a press counts though an earlier answer comes before its release", async (context) => {
   const [page, ann] = await openWith(context, ["tea"]);
   let letAnswerThrough;
