@@ -254,7 +254,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} shards at {{ $labels.instance }} no longer remember edits for an absent replica."
-          action: Nothing is lost or refused, but its repeats may count twice when it returns, and no item is folded until then. Bring it back, or declare its disk destroyed.
+          action: Nothing is lost or refused, and nothing counts twice when it returns, but no item is compacted until then. Bring it back, or declare its disk destroyed.
 
       - alert: TrellisCertificateExpires
         expr: trellis_certificate_expiry_seconds - time() < 30 * 86400

@@ -94,6 +94,7 @@ These twelve, in this order, explain most of the design.
 | [damage](damage.md) | Parity, holes and provisional objects, so that rot costs a block at most; scrubbing and comparing |
 | [holes-in-logs](holes-in-logs.md) | Parity by pages, piecing Raft logs together, and edits whose predecessor is lost |
 | [imports-refuse](imports-refuse.md) | A new counterexample to an import gets a refusal, and exit 0 means that the folder may go |
+| [loading](loading.md) | A load reads each list from every region, and sends what differs |
 | [importing-a-folder](importing-a-folder.md) | Bringing in the edits of a folder that cannot rejoin |
 | [accepting-a-loss](accepting-a-loss.md) | Going on when every copy is damaged, edits that turn up after all, and a scrub without bursts |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
@@ -140,6 +141,7 @@ These twelve, in this order, explain most of the design.
 | [feed](feed.md) | A Raft index as the cursor of all receipts, and many watches in one request |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [migration](migration.md) | Opening what format 3 stored, by way of a backup that the old build takes |
+| [finalising-by-itself](finalising-by-itself.md) | An upgrade ends after a day on the new build, which each member counts for itself |
 | [rolling-upgrades](rolling-upgrades.md) | One format for the cluster, finalised in two steps, and how that is proved |
 | [ci-in-phases](ci-in-phases.md) | Which suites may run side by side |
 | [counting-a-claims-bytes](counting-a-claims-bytes.md) | Seeing an excess on one list through the noise of the network |

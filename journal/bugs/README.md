@@ -8,6 +8,7 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 Each says what is left, and whether a fix for that has been tried.
 
 - [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
+- [An old node ignores `expect` and `exact` over plain gRPC](old-node-ignores-expect.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](busy-lists-fill-memory.md)
 - [Lost edits were reported where none was lost](false-alarm-of-lost-edits.md)
@@ -564,6 +565,24 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [After an upgrade, an edit that never counted disputed its item](upgrade-disputed-a-new-id.md)
 - [`vouch` exited with 0 though no node had answered](vouch-succeeded-unheard.md)
 - [A leader that loses most of its frames is not replaced](leader-that-loses-most-frames-stays.md)
+- [An import brought back a part of a batch](import-brought-back-a-part-of-a-batch.md)
+- [An import passed over the claim of a removed item](import-missed-the-claim-of-a-removed-item.md)
+- [An import took away the cluster's own copy of an edit that a claim had won](import-took-the-clusters-copy-of-a-won-edit.md)
+- [Following an import's advice sold a seat twice](imports-advice-sold-a-seat-twice.md)
+- [An import let the folder with the only receipt of an order be deleted](import-let-the-only-receipt-go.md)
+- [A second load counted lines twice](load-counted-lines-twice.md)
+- [A load added to what its node had not seen](load-added-to-unseen-edits.md)
+- [A load left a claim the end that it had](load-left-a-claim-its-end.md)
+- [A load dropped timed claims by its own clock](load-went-by-its-own-clock.md)
+- [A load misread some files, and refused some exports](load-misread-or-refused-files.md)
+- [An old build served on after a region was renamed](old-build-served-on-after-a-rename.md)
+- [`finalise` ended before the nodes had the format](finalise-ended-too-soon.md)
+- [An old node ignored the Rust library's wish for two copies](old-node-ignored-two-copies.md)
+- [`can-stop` went by a cut-off node's map](can-stop-went-by-an-old-map.md)
+- [An upgraded cluster kept its old bugs until someone remembered `finalise`](upgrade-stayed-unfinished.md)
+- [The example and the console bought what a shopper had not seen](example-bought-an-unseen-name.md)
+- [The example said "Letting go" of claims that stood](example-kept-letting-go.md)
+- [A click in the example landed on a row that had just arrived](example-click-slipped.md)
 - [A replica never found a leader whose frames it had never had](unheard-leader-was-never-doubted.md)
 - [Several tabs, or six watches of one list, blocked a browser's calls](tabs-used-up-the-connections.md)
 - [An outcome that could not be decoded stopped the node](unreadable-outcome-stopped-the-node.md)

@@ -62,13 +62,7 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUE", conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) node_setting: Vec<String>,
     /// Start the nodes from another `trellis` binary than this one
-    #[arg(
-        long,
-        alias = "node-binary",
-        value_name = "PATH",
-        conflicts_with = "nodes",
-        help_heading = "The cluster"
-    )]
+    #[arg(long, value_name = "PATH", conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) trellis: Option<PathBuf>,
     /// Secure the started cluster: TLS everywhere, and credentials [default: the scenario's cluster.tls]
     #[arg(long, conflicts_with = "nodes", help_heading = "The cluster")]
