@@ -16,7 +16,7 @@ Two more runs recorded half of all attempts, with `--history`.
 | Calls | Cause |
 |---|---|
 | 34 reads, `behind` | Their sessions had seen an edit that only the dead node had. The contract demands that |
-| 1 edit, `unknown`; 7 more in the recorded runs | The three that were traced were each a `remove` that was its session's first call, sent in the 150 ms before the client noticed the silence. Without a token it gets `stale_token`, and once a copy is in doubt it may take no other token. That is [documented](../clients/README.md#edits-that-are-sent-again), and **not fixed** |
+| 1 edit, `unknown`; 7 more in the recorded runs | The three that were traced were each a `remove` that was its session's first call, sent in the 150 ms before the client noticed the silence. Without a token it gets `stale_token`, and once a copy is in doubt it may take no other token. That was [fixed later](bugs/first-remove-stayed-unknown.md) |
 | Claims of 440 to 620 ms | They were under way at the dead node: up to 155 ms old, 150 until the client left, and 270 to 300 for the repeat. With west's 30% of the traffic, that is 0.5% of ten seconds |
 | Claims of 300 to 570 ms | Their leader had died. They all ended 440 to 535 ms after it did |
 

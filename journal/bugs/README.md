@@ -7,6 +7,7 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 
 Each says what is left, and whether a fix for that has been tried.
 
+- [A session that has read its own unanswered copy stays stranded](own-unanswered-copy-strands-a-session.md)
 - [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [An old node ignores `expect` and `exact` over plain gRPC](old-node-ignores-expect.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
@@ -71,6 +72,11 @@ Each says what is left, and whether a fix for that has been tried.
 
 Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone), and name code and tests that went with those.
 
+- [A rescue took some of its session's own copies for others' edits](runs-that-a-rescue-did-not-name.md)
+- [A session's first `remove` stayed unknown if its node died](first-remove-stayed-unknown.md)
+- [A dead node hid the others' refusal, and a misspelled option was ignored](dead-node-hid-a-refusal.md)
+- [Three ways for a client never to ask for a new credential](credential-was-never-renewed.md)
+- [Behind a gateway, Rust never showed more than 99 watched lists](watches-queued-behind-a-gateway.md)
 - [Sending a text unordered the calls before it, and in Rust let a Refused call count](text-unordered-the-calls-before-it.md)
 - [A call that failed at a join left the order, and its repeat took later adds](call-that-failed-at-a-join-left-no-trace.md)
 - [A claim made a session forget an edit that had no answer](claim-made-a-session-forget-an-edit.md)

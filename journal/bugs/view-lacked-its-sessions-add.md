@@ -17,7 +17,7 @@ No quantities are compared, and the store's newer list is not shown. The time is
 
 Only that session has seen those calls, so nothing of this is stored. Another tab that showed the same number would not take those calls with its next `remove`.
 
-**Left.** A call that was under way when the list came, or whose id is older, may or may not be in it. The view may then still be too low until the decrease is answered.
+**Left.** A call that was under way when the list came, or whose id is older, may or may not be in it. The view may then still be too low until the decrease is answered: `refix-67:OLD_ID=1`.
 
 **The rule for decreases.** A view applies its edits in order and stops at zero. That is the same as "a decrease takes only what it saw", since each queued edit has seen the list and the entries before it, and any that has not is marked unclear. So no view changed with format 6.
 

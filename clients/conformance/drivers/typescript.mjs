@@ -33,7 +33,7 @@ async function perform(number, { op, args, options, ...order }) {
       return names;
     }
     case "receipts":
-      return session.client.receipts({ ...options, waitSeconds: options.wait_s });
+      return session.client.receipts({ ...options, wait_s: undefined, waitSeconds: options.wait_s });
     case "next_of": {
       session.watches ??= session.client.watch(args.map((each) => sessions.get(each).subject));
       const { name, shown, error } = (await session.watches.next()).value;
@@ -62,7 +62,7 @@ async function perform(number, { op, args, options, ...order }) {
       // JSON cannot carry these.
       const values = args.map((arg) => arg?.number === undefined ? arg : Number(arg.number));
       if (options.expect) options.expect = new Map(Object.entries(options.expect));
-      if (Object.keys(options).length > 0) values.push({ ...options, onlySeen: options.only_seen, forSeconds: options.for_s });
+      if (Object.keys(options).length > 0) values.push({ ...options, only_seen: undefined, for_s: undefined, onlySeen: options.only_seen, forSeconds: options.for_s });
       return session.subject[op.replace(/_(.)/g, (_, letter) => letter.toUpperCase())](...values);
     }
   }

@@ -6,6 +6,7 @@ import { Credentials, type Credential } from "./credentials.js";
 import { feedPage, type Feed, type FeedOptions } from "./feed.js";
 import { Session } from "./lists.js";
 import { Node } from "./node.js";
+import { checkOptions } from "./options.js";
 import { Cluster } from "./retry.js";
 import { followAll, type News } from "./watches.js";
 import type { Answer, Fetch } from "./wire.js";
@@ -27,11 +28,15 @@ export interface ClientOptions {
   fetch?: Fetch;
 }
 
+type SessionOptions = { token?: string; copies?: number };
+const OF_SESSIONS = ["token", "copies"];
+
 export class Client {
   readonly #cluster: Cluster;
 
   /** `nodes` are URLs such as `http://127.0.0.1:7001`, nearest first. A call goes to the first that works. */
   constructor(nodes: string | readonly string[], options: ClientOptions = {}) {
+    checkOptions(options, ["credential", "deadlineMs", "patienceMs", "fetch"]);
     const urls = typeof nodes === "string" ? [nodes] : nodes;
     if (urls.length === 0) throw new TypeError("name at least one node");
     const clock = new Clock();
@@ -55,7 +60,8 @@ export class Client {
    * A session on one list. With the `token` of an earlier one, it carries on from there. With `copies: 2`, its edits are
    * answered once a second region has them on disk, or else after at most a second. Each answer's `copies` says which.
    */
-  session(list: string, { token = "", copies = 1 } = {}): Session {
+  session(list: string, options: SessionOptions = {}): Session {
+    const { token = "", copies = 1 } = checkOptions(options, OF_SESSIONS);
     return new Session(this.#cluster, "list", list, token, copies);
   }
 
@@ -72,8 +78,8 @@ export class Client {
   }
 
   /** The next receipts of all lists: each at least once, and in order for each list. */
-  receipts(options: FeedOptions = {}): Promise<Feed> {
-    return feedPage(this.#cluster, options);
+  async receipts(options: FeedOptions = {}): Promise<Feed> {
+    return feedPage(this.#cluster, checkOptions(options, ["cursor", "part", "waitSeconds"]));
   }
 
   /** Follows up to 1,000 lists on one connection, each as its session's `watch` does, until `signal` aborts. It outlasts any outage. */
@@ -81,7 +87,8 @@ export class Client {
     return followAll(this.#cluster, [...sessions], signal);
   }
 
-  counter(name: string, { token = "", copies = 1 } = {}): Counter {
+  counter(name: string, options: SessionOptions = {}): Counter {
+    const { token = "", copies = 1 } = checkOptions(options, OF_SESSIONS);
     return new Counter(this.#cluster, "counter", name, token, copies);
   }
 }

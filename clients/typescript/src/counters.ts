@@ -1,5 +1,6 @@
 // Counters: additions merge freely, while resetting and taking are ordered.
 
+import { checkOptions } from "./options.js";
 import { Subject, type Edited, type EditOptions, type OrderOptions, type PrepareOptions } from "./subject.js";
 
 /** The operation saw `taken + left`. */
@@ -48,8 +49,8 @@ export class Counter extends Subject {
 
   // `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
   // when a stale answer will not do. No journal entry covers it.
-  async read({ ordered = false } = {}): Promise<CounterShown> {
-    const answer = await this.show<Partial<CounterShown> & Pick<CounterShown, "counter">>(ordered);
+  async read(options: { ordered?: boolean } = {}): Promise<CounterShown> {
+    const answer = await this.show<Partial<CounterShown> & Pick<CounterShown, "counter">>(!!checkOptions(options).ordered);
     return { counter: exact(answer.counter), unheard: answer.unheard ?? [], unverified: answer.unverified ?? false };
   }
 
@@ -57,7 +58,8 @@ export class Counter extends Subject {
     return this.lookUp<CounterOutcome>(id).then(exact);
   }
 
-  async #order(verb: string, fields: object, { id, sync }: OrderOptions): Promise<CounterDecided> {
+  async #order(verb: string, fields: object, options: OrderOptions): Promise<CounterDecided> {
+    const { id, sync } = checkOptions(options);
     const answer = await this.decide<CounterDecided>(verb, { ...fields, sync }, id);
     return { id: answer.id, outcome: exact(answer.outcome), unheard: answer.unheard };
   }

@@ -6,14 +6,24 @@ import { settlesWithin } from "./waiting.js";
 /** A fixed text, or a function that gives a fresh one. */
 export type Credential = string | (() => string | Promise<string>);
 
+/** It must leave room in the head of a request. */
+const MAX_LENGTH = 32 << 10;
+
+/** No request could show any other text, so no node would ever ask for a new one. */
+function oneLine(credential: string): string {
+  const text = credential.trim();
+  if (text.length > MAX_LENGTH || /[^ -~]/.test(text)) throw new TypeError("a credential must be one line of ASCII, of at most 32 KiB");
+  return text;
+}
+
 export class Credentials {
   current = "";
   readonly #refresh?: () => Promise<string>;
   #refreshing?: Promise<void>;
 
   constructor(source: Credential) {
-    if (typeof source === "string") this.current = source.trim();
-    else this.#refresh = async () => (await source()).trim();
+    if (typeof source === "string") this.current = oneLine(source);
+    else this.#refresh = async () => oneLine(await source());
   }
 
   get canRenew(): boolean {

@@ -1,5 +1,6 @@
 // The operations on a shopping list.
 
+import { checkOptions } from "./options.js";
 import { Outbox } from "./outbox.js";
 import { oneOrBatch } from "./sealed.js";
 import { toList, toOutcome, toShown } from "./shapes.js";
@@ -102,8 +103,8 @@ export class Session extends Subject {
   // `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
   // when a stale answer will not do. No journal entry covers it.
   /** An ordered read shows what a claim sent now would see, and needs a majority. */
-  async read({ ordered = false } = {}): Promise<Shown> {
-    return toShown(await this.show<JsonShown>(ordered));
+  async read(options: { ordered?: boolean } = {}): Promise<Shown> {
+    return toShown(await this.show<JsonShown>(!!checkOptions(options).ordered));
   }
 
   /** How the ordered operation with this id ended. Throws `Unknown` if none is recorded so far. */
@@ -131,7 +132,8 @@ export class Session extends Subject {
     return Outbox.open(this.name, this.carrier(), store);
   }
 
-  async #order(verb: string, fields: object, { id, sync, brief }: ListOrderOptions): Promise<Decided> {
+  async #order(verb: string, fields: object, options: ListOrderOptions): Promise<Decided> {
+    const { id, sync, brief } = checkOptions(options);
     const answer = await this.decide<JsonDecided>(verb, { ...fields, sync, brief }, id);
     const list = answer.list && toList(answer.list);
     return { id: answer.id, outcome: toOutcome(answer.outcome), unheard: answer.unheard, list };

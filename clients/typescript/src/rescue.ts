@@ -10,8 +10,9 @@ import { MAYBE, joined, needsNothing, sightOf } from "./parts.js";
 import { MAX_TOKENS_JOINED, areShort, type Carried, type Past } from "./past.js";
 import { ByItem, MAX_TOGETHER, copyOf, isReplaced, needed, takeIndependent, tokenOfCopy } from "./resending.js";
 import type { Call, Cluster } from "./retry.js";
-import { takes } from "./sealed.js";
+import { takes, type Sealed } from "./sealed.js";
 import { settlesWithin } from "./waiting.js";
+import type { Answer } from "./wire.js";
 
 const SPREAD_MS = 60_000;
 const MAX_RUNS_SENT = 8;
@@ -82,8 +83,7 @@ export class Rescue {
     const left = needed(answered, removals).filter(({ edit }) => !done.has(edit.id));
     if (left.length === 0 && copies.under !== latest) left.push(...copied.splice(-1));
     const [resent, beside] = [new ByItem(copied), joined([latest, left.length > 0 ? await this.#runs() : ""])];
-    const deliver = (old: Answered) => new Delivery(this.cluster, this.path, this.past, this.stranded.aside(copyOf(old, resent, beside))).run();
-    const send = async (old: Answered) => ({ old, end: await deliver(old).catch(asFailure) });
+    const send = async (old: Answered) => ({ old, end: await this.#deliver(copyOf(old, resent, beside)).catch(asFailure) });
     while (left.length > 0) {
       let failure: Failed | undefined;
       for (const { old, end } of await Promise.all(takeIndependent(left).map(send))) {
@@ -104,6 +104,14 @@ export class Rescue {
     log.wasResent = true;
     for (const token of [...kept, ...sightOf(latest).split(",").filter(needsNothing)]) tokens.add(token);
     return copies.under === latest;
+  }
+
+  async #deliver(copy: Sealed): Promise<Answer> {
+    const aside = this.stranded.aside(copy);
+    const answer = await new Delivery(this.cluster, this.path, this.past, aside).run();
+    // That node may be behind the cut, where a later list would show the copy as another's.
+    if (aside.node !== this.stranded.node) this.past.log.noteRepeat(aside.id, answer.token);
+    return answer;
   }
 
   /** Each piece's join takes its place at once, since another may run out of time. */

@@ -9,7 +9,7 @@ import { Discovery, replaced } from "./discovery.js";
 import { Failed, Oversize, Refused, Unknown, type Code } from "./errors.js";
 import { FirstCopies } from "./first-copies.js";
 import type { Node, Terms } from "./node.js";
-import { limitedToSeen, takes, type Sealed } from "./sealed.js";
+import { isEmpty, limitedToSeen, takes, type Sealed } from "./sealed.js";
 import { sleep } from "./waiting.js";
 import { IS_BROWSER, type Answer, type Body } from "./wire.js";
 
@@ -31,6 +31,8 @@ export const FINAL = new Set<Code>([
 ]);
 /** Another node may well serve what one has failed with these. */
 const LOCAL = new Set<Code>(["unknown", "no_majority", "behind", "no_replica", "disk_full"]);
+/** A node that is out of reach says less than one that has refused so. */
+const TELLING = new Set<Code>(["no_majority", "behind", "disk_full"]);
 /**
  * A browser sends a request again by itself if a connection closes before the answer, and tells nobody. So a refusal there
  * may be of a second copy. Only the `fetch` of Node.js is known not to.
@@ -245,6 +247,7 @@ export class Attempts {
   #hasStayed = false;
   #missesReplica = false;
   #redrawnAt?: Node;
+  #telling?: Failed;
 
   constructor(
     readonly cluster: Cluster,
@@ -271,6 +274,12 @@ export class Attempts {
   /** Resolves when it is time to try `node`, or else throws the failure. */
   async failed(failure: unknown): Promise<void> {
     if (!(failure instanceof Failed)) throw failure;
+    if (TELLING.has(failure.code)) this.#telling = failure;
+    const saysNothing = failure.code === "no_replica" || (failure.code === "unknown" && !this.call.id);
+    await this.#goOn(failure).catch((last: unknown) => Promise.reject((last === failure && saysNothing && this.#telling) || last));
+  }
+
+  async #goOn(failure: Failed): Promise<void> {
     const [{ call }, { code }, hasStayed] = [this, failure, this.#hasStayed];
     this.#count += 1;
     this.#missesReplica ||= code === "no_replica";
@@ -307,7 +316,13 @@ export class Attempts {
   /** Changes a new edit so that the node which has refused it will take it. Says whether it has. */
   #followAdvice({ code, token, unixMs }: Failed): boolean {
     const { call } = this;
-    if (!call.edit || call.isGiven || call.inDoubt) return false;
+    if (!call.edit || call.isGiven) return false;
+    if (code === "stale_token" && token && call.inDoubt && !call.isNamed && isEmpty(call.edit)) {
+      // A removal that has seen nothing takes nothing, wherever its copies went. So a new edit may stand in for it.
+      call.rename(this.cluster.clock.newId());
+      call.doubt = undefined;
+    }
+    if (call.inDoubt) return false;
     // The sender of a prepared edit goes on without a call that gets `stale_token`. A fresh token could then cover that edit.
     const mayBeOvertaken = call.isNamed && !call.hasSeen;
     // A browser must refresh too, or it could never remove what it had not read. Under one id the edit still counts once.

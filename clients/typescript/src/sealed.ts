@@ -91,3 +91,6 @@ export function spelledOut(fields: Body): Change {
 export function oneOrBatch(edit: Body | readonly Body[]): Body {
   return Array.isArray(edit) ? { op: "batch", edits: edit } : (edit as Body);
 }
+
+/** Whether it only takes away, has seen nothing, and is yet to say that it means just that. */
+export const isEmpty = ({ op, token, after, only_seen }: Sealed): boolean => (op === "remove" || op === "unset") && !token && !after?.length && !only_seen;

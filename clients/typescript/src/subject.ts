@@ -4,6 +4,7 @@ import { asFailure } from "./delivery.js";
 import { Editor } from "./editor.js";
 import { Failed, Refused, type Code } from "./errors.js";
 import type { Answer, Body } from "./wire.js";
+import { checkOptions } from "./options.js";
 import { asShown, forARead } from "./parts.js";
 import { Past, type Carried } from "./past.js";
 import { Rescue } from "./rescue.js";
@@ -123,14 +124,16 @@ export abstract class Subject {
     return { id: call.id, ...(call.copiesMade && { copies: call.copiesMade }) };
   }
 
-  protected edit(fields: Body, { id, onlySeen }: RemovalOptions): Promise<Edited> {
-    return this.#call("edit", id, {}, async (call) => {
+  protected edit(fields: Body, options: RemovalOptions): Promise<Edited> {
+    return this.#call("edit", options.id, {}, async (call) => {
+      const { onlySeen } = checkOptions(options);
       const edit = this.#newEdit(fields, call.id);
       return this.#perform(call.of(onlySeen ? limitedToSeen(edit) : edit), false);
     });
   }
 
-  protected seal(fields: Body, { id, writer }: PrepareOptions): string {
+  protected seal(fields: Body, options: PrepareOptions): string {
+    const { id, writer } = checkOptions(options);
     const call = this.#cluster.begin(this.name, "edit", id);
     try {
       this.#past.checkLoss();

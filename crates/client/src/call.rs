@@ -109,6 +109,18 @@ pub(crate) fn is_only_seen(call: &Call) -> bool {
     with_list_edit!(call, edit => edit.only_seen, _ => false)
 }
 
+/// Whether it only takes away, has seen nothing, and is yet to say that it means just that.
+pub(crate) fn is_empty(call: &Call) -> bool {
+    matches!(call, Call::Remove(_) | Call::Unset(_))
+        && call.token().is_empty()
+        && after(call).is_empty()
+        && !is_only_seen(call)
+}
+
+pub(crate) fn awaits_a_copy(call: &Call) -> bool {
+    with_list_edit!(call, edit => edit.copies, Call::CounterAdd(add) => add.copies, _ => None) > Some(1)
+}
+
 /// Makes an edit that takes something away say `only_seen`.
 pub(crate) fn limit_to_seen(call: &mut Call) {
     if takes(call) != Takes::Nothing {

@@ -11,10 +11,9 @@ use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map};
 
 use crate::clock::Clock;
-use crate::dial::Channel;
 use crate::discovery::{self, KnownCluster};
 use crate::edit::first_copies::FirstCopies;
-use crate::link::Connection;
+use crate::streams::Located;
 use crate::terms::{Terms, Trail};
 use crate::{CallExt, Counter, Error, Finished, Options, Pipeline, Route, Session, Submission};
 
@@ -166,7 +165,7 @@ impl Client {
         list: &Arc<str>,
         route: &Route,
         avoid: Vec<usize>,
-    ) -> Result<Option<(Connection, Channel)>, Error> {
+    ) -> Result<Option<Located>, Error> {
         let (list, route) = (list.clone(), route.clone());
         self.inspect(move |pipeline| pipeline.locate(&list, &route, &avoid)).await?.map_err(Error::Refused)
     }

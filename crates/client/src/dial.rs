@@ -16,6 +16,7 @@ use trellis_api::{Access, CLUSTER_HEADER, ErrorCode};
 use crate::received::{Counted, Received};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEP_ALIVE: Duration = Duration::from_secs(10);
 const WINDOW_BYTES: u32 = 16 << 20;
 
 pub type Channel = InterceptedService<tonic::transport::Channel, Headers>;
@@ -51,15 +52,32 @@ pub(crate) async fn dial(address: &str, access: &Access, cluster: Option<&str>) 
     dial_counting(address, access, cluster, Received::default()).await
 }
 
+/// For a connection on which no pipeline pings the node.
+pub(crate) async fn dial_unwatched(address: &str, access: &Access, cluster: &str) -> Result<Channel, Status> {
+    let pinging = |it: Endpoint| it.http2_keep_alive_interval(KEEP_ALIVE).keep_alive_timeout(KEEP_ALIVE);
+    connect(address, access, Some(cluster), Received::default(), pinging).await
+}
+
 pub(crate) async fn dial_counting(
     address: &str,
     access: &Access,
     cluster: Option<&str>,
     received: Received,
 ) -> Result<Channel, Status> {
+    connect(address, access, cluster, received, |endpoint| endpoint).await
+}
+
+async fn connect(
+    address: &str,
+    access: &Access,
+    cluster: Option<&str>,
+    received: Received,
+    adjust: fn(Endpoint) -> Endpoint,
+) -> Result<Channel, Status> {
     let cluster = cluster.filter(|id| !id.is_empty()).and_then(|id| id.parse().ok());
     let headers = Headers { bearer: bearer_of(access)?, cluster };
     let mut endpoint = Endpoint::from_shared(access.url(address))
+        .map(adjust)
         .map_err(|_| Status::unavailable(format!("{address} is not a host:port")))?
         .max_frame_size(WINDOW_BYTES / 4)
         .initial_stream_window_size(WINDOW_BYTES)

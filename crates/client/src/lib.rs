@@ -11,6 +11,15 @@
 //! if claim.outcome.is_some_and(|outcome| outcome.verdict() == Verdict::Won) {
 //!     println!("{:?}", groceries.read().await?.list);
 //! }
+//!
+//! // All or none. These claims end after ten minutes, unless they are kept.
+//! groceries.claim_all(["tea", "eggs"], "ann").for_seconds(600).await?;
+//! groceries.keep("tea", "ann").await?;
+//! // It buys all, or says `changed` if the items differ.
+//! let seen = groceries.read().await?.list.unwrap_or_default();
+//! groceries.checkout("ann", seen.round).expecting(seen.items).await?;
+//! // All three, or nothing.
+//! client.counter("oat-milk").take(3).exact().await?;
 //! # Ok(()) }
 //! ```
 //!
@@ -44,6 +53,7 @@ mod received;
 mod retry;
 mod routing;
 mod session;
+mod streams;
 mod surveys;
 mod terms;
 mod tokens;

@@ -121,15 +121,18 @@ impl Router {
     pub fn refresh_map(&self, turn: usize, seeds: &Arc<[String]>) {
         let live: Vec<_> = self.links.iter().filter(|link| link.state() == State::Live).collect();
         let stream = live.get(turn % live.len().max(1)).and_then(|link| link.stream.as_ref());
-        let (channel, events) = (stream.map(|it| it.channel.clone()), self.events.clone());
+        let (streams, events) = (stream.map(|it| it.others.clone()), self.events.clone());
         let (seeds, access) = (seeds.clone(), self.access.clone());
         tokio::spawn(async move {
-            let map = match channel {
-                Some(channel) => ask_for_map(channel).await.ok(),
-                None => crate::fetch_map(&seeds, &access).await.ok(),
+            let event = match streams {
+                Some(streams) => streams.open(ask_for_map).await.ok().map(|(map, _)| Event::Map(map)),
+                None => match crate::fetch_map(&seeds, &access).await {
+                    Ok(map) => Some(Event::Map(map)),
+                    Err(error) => (error.code() == ErrorCode::Unauthenticated).then_some(Event::ShutOut),
+                },
             };
-            if let Some(map) = map {
-                let _ = events.send(Event::Map(map)).await;
+            if let Some(event) = event {
+                let _ = events.send(event).await;
             }
         });
     }
@@ -187,7 +190,7 @@ impl Router {
     pub fn replace_access(&mut self, access: Access) {
         self.access = access;
         for link in &mut self.links {
-            link.is_outdated = true;
+            (link.is_outdated, link.is_shut_out) = (true, false);
         }
     }
 

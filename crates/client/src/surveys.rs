@@ -71,14 +71,14 @@ impl Client {
         let (deadline, mut failed) = (Instant::now() + wait + self.deadline, Vec::new());
         let mut error = trellis_api::Error::new(ErrorCode::NoReplica, "no node is in reach; try again later");
         loop {
-            if let Some((connection, channel)) = self.locate(&near.into(), route, failed.clone()).await? {
+            if let Some((connection, streams)) = self.locate(&near.into(), route, failed.clone()).await? {
                 let answer = tokio::select! {
-                    answer = ask(channel) => Some(answer),
+                    answer = streams.open(&ask) => Some(answer),
                     () = sleep_until(deadline.min(Instant::now() + wait + ANSWER_TIMEOUT)) => None,
                     () = self.until_deserted(connection, route, near) => None,
                 };
                 match answer.unwrap_or_else(|| Err(Status::unavailable("the node did not answer"))) {
-                    Ok(page) => return Ok(page.into_inner()),
+                    Ok((page, _)) => return Ok(page.into_inner()),
                     Err(status) => error = status.into(),
                 }
                 if error.code() == ErrorCode::Unauthenticated && self.renews_credential {

@@ -5,6 +5,7 @@
 //! Tokens cannot be compared, only found equal. A list is therefore shown only if the session has had no other token
 //! since the stream's last. Otherwise the stream is opened again, with the session's token.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
@@ -12,9 +13,9 @@ use tokio::task::JoinHandle;
 use tonic::{Status, Streaming};
 use trellis_api::{ErrorCode, List, Shown, WatchRequest};
 
-use crate::dial::Channel;
 use crate::link::{Connection, lists_client};
 use crate::past::WatchTurn;
+use crate::streams::{Located, Shared, Streams};
 use crate::trials::Ends;
 use crate::{Error, Sent, Session, client, parts, retry};
 
@@ -33,7 +34,7 @@ const AVOID_FOR: Duration = Duration::from_secs(20);
 pub struct Watch {
     session: Session,
     /// The question where the session's reads would go, while it is with the client.
-    locating: Option<Task<Option<(Connection, Channel)>>>,
+    locating: Option<Task<Option<Located>>>,
     opening: Option<Opening>,
     open: Option<Open>,
     /// The links that have failed it, and when the last did.
@@ -77,10 +78,11 @@ impl<T> Drop for Task<T> {
 struct Latest {
     state: watch::Receiver<Option<Shown>>,
     reading: Task<Status>,
+    _connection: Shared,
 }
 
 impl Latest {
-    fn of(mut states: Streaming<Shown>) -> Self {
+    fn of(mut states: Streaming<Shown>, _connection: Shared) -> Self {
         let (latest, state) = watch::channel(None);
         let reading = tokio::spawn(async move {
             loop {
@@ -91,7 +93,7 @@ impl Latest {
                 }
             }
         });
-        Self { state, reading: Task(reading) }
+        Self { state, reading: Task(reading), _connection }
     }
 
     /// Safe to cancel. It must not be called again once it has failed.
@@ -205,7 +207,7 @@ impl Watch {
             return Err(self.failed(left.connection.link, Sent::default(), silence));
         }
         self.open.take_if(|open| Some(open.connection) != best);
-        let Some((connection, channel)) = located else {
+        let Some((connection, streams)) = located else {
             self.avoid.0.clear();
             return Err(Error::refused(ErrorCode::NoReplica, "no node in reach can serve the watch"));
         };
@@ -214,7 +216,7 @@ impl Watch {
         }
         let opening = match self.opening.take() {
             Some(opening) => opening,
-            None => self.begin_opening(connection, channel),
+            None => self.begin_opening(connection, streams),
         };
         let Ok(ended) = tokio::time::timeout(RECHECK, self.opening.insert(opening).task.result()).await
         else {
@@ -234,7 +236,7 @@ impl Watch {
         Ok(true)
     }
 
-    async fn locate(&mut self) -> Result<Option<(Connection, Channel)>, Error> {
+    async fn locate(&mut self) -> Result<Option<Located>, Error> {
         let locating = self.locating.get_or_insert_with(|| {
             let (session, avoid) = (self.session.clone(), self.avoid.0.clone());
             Task(tokio::spawn(
@@ -246,7 +248,7 @@ impl Watch {
         located
     }
 
-    fn begin_opening(&mut self, connection: Connection, channel: Channel) -> Opening {
+    fn begin_opening(&mut self, connection: Connection, streams: Arc<Streams>) -> Opening {
         if self.overtaken_since.take_if(|since| since.elapsed() > MAX_OVERTAKEN).is_some() {
             // Ending the last turn must not end this one.
             self.turn = None;
@@ -261,7 +263,14 @@ impl Watch {
             }
             let token = parts::whole(&parts::joined([token, also]));
             let request = WatchRequest { list: session.list.to_string(), token };
-            Ok((covers, lists_client(channel).watch(request).await.map(|it| Latest::of(it.into_inner()))))
+            let ask = |channel| {
+                let request = request.clone();
+                async move { lists_client(channel).watch(request).await }
+            };
+            Ok((
+                covers,
+                streams.open(ask).await.map(|(it, connection)| Latest::of(it.into_inner(), connection)),
+            ))
         });
         Opening { connection, began, task: Task(task) }
     }

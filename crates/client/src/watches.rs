@@ -1,4 +1,4 @@
-//! Following many lists. Their streams share the client's one connection to each node.
+//! Following many lists. Their streams share the client's connection to each node, as far as that has room.
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream, SelectAll};

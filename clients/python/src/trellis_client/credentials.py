@@ -11,6 +11,9 @@ from .tasks import in_thread, spawn
 Credential = str | Callable[[], str] | Callable[[], Awaitable[str]]
 """A fixed text, or a function that gives a fresh one."""
 
+# It must leave room in the head of a request.
+MAX_LENGTH = 32 << 10
+
 
 class Credentials:
     def __init__(self, source: Credential | None) -> None:
@@ -40,6 +43,7 @@ class Credentials:
 
 
 def _one_line(credential: str) -> str:
-    if not ((text := credential.strip()).isascii() and text.isprintable()):
-        raise ValueError("a credential must be one line of ASCII")
+    """No request could show any other text, so no node would ever ask for a new one."""
+    if not ((text := credential.strip()).isascii() and text.isprintable() and len(text) <= MAX_LENGTH):
+        raise ValueError("a credential must be one line of ASCII, of at most 32 KiB")
     return text

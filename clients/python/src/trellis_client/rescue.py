@@ -24,8 +24,9 @@ from .resending import (
     token_of_copy,
 )
 from .retry import Call, Cluster
-from .sealed import takes
+from .sealed import Edit, takes
 from .tasks import spawn
+from .wire import Json
 
 SPREAD_SECONDS = 60
 MAX_RUNS_SENT = 8
@@ -91,7 +92,7 @@ class Rescue:
             left = [copied.pop()]
         resent, beside = ByItem(copied), joined([latest, await self._runs() if left else ""])
         while together := take_independent(left):
-            sending = (Delivery(self.cluster, self.path, self.past, self.stranded.aside(copy_of(old, resent, beside))).run() for old in together)
+            sending = (self._deliver(copy_of(old, resent, beside)) for old in together)
             failure = None
             for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
                 if not isinstance(end, BaseException):
@@ -108,6 +109,13 @@ class Rescue:
         log.was_resent = True
         copies.tokens |= dict.fromkeys([*kept, *filter(needs_nothing, sight_of(latest).split(","))])
         return copies.under == latest
+
+    async def _deliver(self, copy: Edit) -> Json:
+        answer = await Delivery(self.cluster, self.path, self.past, aside := self.stranded.aside(copy)).run()
+        if aside.node is not self.stranded.node:
+            # That node may be behind the cut, where a later list would show the copy as another's.
+            self.past.log.note_repeat(aside.id, answer["token"])
+        return answer
 
     async def _shorten(self, tokens: dict[str, None]) -> None:
         """Each piece's join takes its place at once, since another may run out of time."""

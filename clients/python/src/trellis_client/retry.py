@@ -18,7 +18,7 @@ from .discovery import Discovery, replaced
 from .errors import Failed, Refused, TrellisError, Unknown
 from .first_copies import FirstCopies
 from .node import Node, TimeLimit
-from .sealed import NOT_IN_BODY, Edit, limited_to_seen, takes, without
+from .sealed import NOT_IN_BODY, Edit, is_empty, limited_to_seen, takes, without
 from .wire import Identity, Json
 
 Kind = Literal["read", "watch", "edit", "ordered"]
@@ -42,6 +42,8 @@ FINAL = frozenset(
 DOUBTFUL = frozenset(["unknown", "not_found"])
 # Another node may well serve what one has failed with these.
 LOCAL = frozenset(["unknown", "no_majority", "behind", "no_replica", "disk_full"])
+# A node that is out of reach says less than one that has refused so.
+TELLING = frozenset(["no_majority", "behind", "disk_full"])
 # A node answers within five seconds, if only with `unknown`.
 ATTEMPT_SECONDS = 6.0
 # More would turn an overload into a storm of retries.
@@ -205,6 +207,7 @@ class Attempts:
         self._tried: set[Node] = set()
         self._has_stayed = self._misses_replica = False
         self._redrawn_at: Node | None = None
+        self._telling: Failed | None = None
         self.node = call.node or self._best(self._nodes)
 
     async def identity(self) -> Identity:
@@ -236,6 +239,16 @@ class Attempts:
 
     async def failed(self, failure: Failed) -> None:
         """Returns when it is time to try `self.node`, or else raises the failure."""
+        if failure.code in TELLING:
+            self._telling = failure
+        try:
+            await self._go_on(failure)
+        except Failed as last:
+            if last is failure and self._telling and (last.code == "no_replica" or (last.code == "unknown" and not self._call.id)):
+                raise self._telling from None
+            raise
+
+    async def _go_on(self, failure: Failed) -> None:
         call, code = self._call, failure.code
         self._count += 1
         self._misses_replica |= code == "no_replica"
@@ -272,6 +285,10 @@ class Attempts:
     def _follow_advice(self, refusal: Failed) -> bool:
         """Changes a new edit so that the node which has refused it will take it. Says whether it has."""
         call = self._call
+        if refusal.code == "stale_token" and refusal.token and call.in_doubt and not (call.is_given or call.is_named) and is_empty(call.edit):
+            # A removal that has seen nothing takes nothing, wherever its copies went. So a new edit may stand in for it.
+            call.rename(self._clock.new_id())
+            call.doubt = None
         if call.kind != "edit" or call.may_be_repeat():
             return False
         # The sender of a prepared edit goes on without a call that gets `stale_token`. A fresh token could then cover that edit.

@@ -56,6 +56,11 @@ def limited_to_seen(edit: Edit) -> Edit:
     return edit if takes(edit) == "nothing" else {**edit, "only_seen": True}
 
 
+def is_empty(edit: Edit) -> bool:
+    """Whether it only takes away, has seen nothing, and is yet to say that it means just that."""
+    return edit.get("op") in ("remove", "unset") and not (edit["token"] or edit.get("after") or edit.get("only_seen"))
+
+
 def without(edit: Edit, names: tuple[str, ...]) -> Json:
     return {name: value for name, value in edit.items() if name not in names}
 

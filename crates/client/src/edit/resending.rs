@@ -138,6 +138,10 @@ impl Copies {
             for (old, ended) in together.into_iter().zip(ends) {
                 match ended.result {
                     Ok(answer) => {
+                        if ended.trail.link != terms.trail.link {
+                            // That node may be behind the cut, where a later list would show the copy as another's.
+                            session.past.log().note_repeat(old.entry.id(), call::token_of(&answer));
+                        }
                         let token = token_of_copy(old, call::token_of(&answer));
                         if token != old.token {
                             self.under = Some(latest.clone());

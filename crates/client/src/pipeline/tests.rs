@@ -28,8 +28,16 @@ impl Pipeline<()> {
 
     fn reaches(&mut self, link: usize) {
         let channel = Endpoint::from_static("http://127.0.0.1:1").connect_lazy();
-        let channel = Channel::new(channel, Headers::default());
-        self.hears(link, News::Connected(Stream { channel, batches: mpsc::channel(1).0 }));
+        let channel = crate::dial::Channel::new(channel, Headers::default());
+        let member = self.router.links[link].member.clone();
+        let to = crate::carrier::Destination { member, access: self.access(), cluster: String::new() };
+        self.hears(
+            link,
+            News::Connected(Stream {
+                others: crate::streams::Streams::new(channel, to),
+                batches: mpsc::channel(1).0,
+            }),
+        );
         self.hears(link, News::Answers(vec![Response { tag: PING_TAG, ..Response::default() }].into()));
     }
 
