@@ -558,6 +558,8 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A remove skipped its session's set that was in doubt](remove-skipped-a-set-in-doubt.md)
 - [A repeated `brief` claim guessed what it had seen by the quantity](repeat-guessed-by-the-quantity.md)
 - [A replayed remove took what a brief claim had told, and the guard refused too much](replay-after-a-brief-claim.md)
+- [A token forgot what `stale_token` had told it, and a batch pushed a claim's item out](token-forgot-what-stale-token-told.md)
+- [A session's concurrent adds made its own token too old](concurrent-adds-made-their-token-too-old.md)
 - [A rescue mistook whose edits the session had read](rescue-mistook-whose-edits-it-had-read.md)
 - [A retry at a lagging node was answered as a first copy](retry-was-answered-as-a-first-copy.md)
 - [Rust's feed waited at a paused node, past its deadline](rust-feed-waited-at-a-paused-node.md)

@@ -132,6 +132,7 @@ impl Spans {
     }
 
     /// Drops each origin's oldest until `most` are left. Gives a vector that covers what it has dropped.
+    #[must_use]
     pub fn keep_newest(&mut self, most: usize) -> Seen {
         if self.0.len() <= most {
             return Seen::NONE;

@@ -9,7 +9,7 @@ use super::pile::Pile;
 use super::row::{Row, unpack};
 use super::work::ROW_READ;
 use super::{Items, Part};
-use crate::token::SeenWhole;
+use crate::token::{SeenWhole, Source};
 use crate::{Dot, EditId, ItemKey, Point, Rejected, Seen, Span};
 
 /// So many of an origin's rows are looked at for one request. The next goes on from there.
@@ -93,7 +93,7 @@ impl Items {
         let (counted, saw) = (pile.count(Point::Merged), self.saw_of(terms, item));
         let blurred = wider.own().and_then(|it| it.blurred_for(item));
         let whole = wider.own().into_iter().flat_map(|own| &own.whole);
-        let shown = whole.filter(|it| it.is_shown && it.item == ItemKey::of(item));
+        let shown = whole.filter(|it| it.source != Source::OwnEdits && it.item == ItemKey::of(item));
         let mut told = shown.map(|it| &it.seen).chain(blurred).flat_map(Seen::iter);
         if told.any(|dot| !saw.has(dot) && self.lacks(terms, Span::of(dot))) {
             return Err(Rejected::StaleToken);
@@ -111,15 +111,25 @@ impl Items {
     ///
     /// One unseen edit of another item holds its vector back for good. Its own edits would then be summed and blurred as
     /// if they were others', and it would get `token_too_old`.
+    ///
+    /// No concurrent edit's token has the others. So the answers about a long item say where its unseen edits begin, and
+    /// their join [goes on from there](crate::token::OwnEdits::lengthen_whole).
     pub(super) fn seen_whole(&self, terms: &Terms, parts: &[Part]) -> Vec<SeenWhole> {
-        if terms.accepted.was_current || terms.accepted.saw_all || terms.own.is_none() && parts.len() == 1 {
+        let is_first_of_its_item = terms.own.is_none() && parts.len() == 1;
+        if terms.accepted.was_current
+            || terms.accepted.saw_all
+            || is_first_of_its_item && !self.piles.has_long()
+        {
             return Vec::new();
         }
         let whole = |item: &[u8]| {
-            let (seen, passed) = self.pass_own_rows(terms, item)?;
+            let is_long = self.piles.has_long() && self.piles.get(self.context(), item).long.is_some();
+            let (seen, passed) =
+                (is_long || !is_first_of_its_item).then(|| self.pass_own_rows(terms, item))??;
             let own_rows = passed + parts.iter().filter(|part| part.item == item).count();
             let is_kept = terms.own.is_some_and(|own| own.seen_whole(item).is_some());
-            (is_kept || own_rows > 1).then(|| SeenWhole { item: ItemKey::of(item), seen, is_shown: false })
+            let whole = SeenWhole { item: ItemKey::of(item), seen, source: Source::OwnEdits };
+            (is_kept || own_rows > 1 || is_long && !whole.seen.is_empty()).then_some(whole)
         };
         match parts {
             [only] => Vec::from_iter(whole(only.item)),
@@ -154,8 +164,9 @@ impl Items {
                 seen.add(dot);
                 passed += 1;
             }
-            if dots.peek().is_none() {
-                seen.add(last);
+            let number = dots.peek().map_or(last.number, |(_, next)| next.number - 1);
+            if number > span.after {
+                seen.add(Dot { number, ..last });
             }
         }
         Some((seen, passed))

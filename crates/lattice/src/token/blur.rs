@@ -68,7 +68,7 @@ impl Token {
         token
     }
 
-    /// Before a `brief` answer in format 6. It is too late for a token that is blurred already.
+    /// Before a `brief` answer or `stale_token`, in format 6. It is too late for a token that is blurred already.
     pub fn list_blurred_items(&mut self) {
         if let Some(own) = self.extension.as_mut().map(|it| &mut it.own).filter(|it| it.blurred.is_empty()) {
             own.blurred_items.get_or_insert_default();

@@ -15,7 +15,7 @@ use crate::{Seen, Span};
 const MAX_SPANS: usize = 256;
 /// An edit's answer adds up to so many. It must blur none for them, since a resend is bound to it.
 const SPANS_OF_AN_ANSWER: usize = 2;
-/// Unless the last answer was about more.
+/// Of each [`Source`], unless the last answer was about more.
 const MAX_SEEN_WHOLE: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,8 +36,29 @@ pub(crate) struct OwnEdits {
 pub(crate) struct SeenWhole {
     pub item: ItemKey,
     pub seen: Seen,
-    /// It was told their quantity. Otherwise it loses nothing that it has made or been shown if this is dropped.
-    pub is_shown: bool,
+    pub source: Source,
+}
+
+/// How a session has come to see an item whole. Each has a room of its own, so its edits never push out what it was told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    /// The vector covers no edit of the item that the token does not cover otherwise.
+    OwnEdits,
+    /// An answer has told it: that of a `brief` claim, or `stale_token`.
+    Told,
+}
+
+impl Source {
+    /// By their numbers in a token's bytes.
+    pub const ALL: [Self; 2] = [Self::OwnEdits, Self::Told];
+}
+
+/// What a token has had no room for. It must be [blurred](OwnEdits::blur), or an edit would take too little in silence.
+#[must_use]
+enum Dropped {
+    Item(SeenWhole),
+    /// Covers the spans, which do not say of which items their edits are.
+    Spans(Seen),
 }
 
 /// A hash of an item's name.
@@ -77,19 +98,51 @@ impl OwnEdits {
         if let Some(at) = self.whole.iter().position(|it| it.item == new.item) {
             let old = self.whole.remove(at);
             new.seen.join(&old.seen);
-            new.is_shown |= old.is_shown;
+            new.source = new.source.max(old.source);
         }
         self.whole.push(new);
-        self.keep_whole(MAX_SEEN_WHOLE + MAX_BATCH);
+        if let Some(dropped) = self.drop_oldest_whole(MAX_SEEN_WHOLE + MAX_BATCH, 0) {
+            self.blur(dropped);
+        }
     }
 
-    /// Drops the oldest, those that were shown last, but none of the `newest`.
+    /// Drops the oldest of each source that has too many, but none of the `newest`.
     pub fn keep_whole(&mut self, newest: usize) {
-        while self.whole.len() > newest.max(MAX_SEEN_WHOLE) {
-            let older = &self.whole[..self.whole.len() - newest];
-            let dropped = self.whole.remove(older.iter().position(|it| !it.is_shown).unwrap_or(0));
-            if dropped.is_shown {
-                self.blur_item(dropped.item, &dropped.seen);
+        while let Some(dropped) = self.drop_oldest_whole(MAX_SEEN_WHOLE, newest) {
+            self.blur(dropped);
+        }
+    }
+
+    fn drop_oldest_whole(&mut self, most: usize, newest: usize) -> Option<Dropped> {
+        if self.whole.len() <= most {
+            return None;
+        }
+        let mut counts = [0; Source::ALL.len()];
+        self.whole.iter().for_each(|it| counts[it.source as usize] += 1);
+        let mut older = self.whole[..self.whole.len().saturating_sub(newest)].iter();
+        let at = older.position(|it| counts[it.source as usize] > most)?;
+        Some(Dropped::Item(self.whole.remove(at)))
+    }
+
+    fn blur(&mut self, dropped: Dropped) {
+        match dropped {
+            Dropped::Item(SeenWhole { source: Source::OwnEdits, .. }) => {}
+            Dropped::Item(SeenWhole { item, seen, .. }) => self.blur_item(item, &seen),
+            Dropped::Spans(seen) if seen.is_empty() => {}
+            Dropped::Spans(seen) => {
+                self.blurred.join(&seen);
+                self.blurred_items = None;
+            }
+        }
+    }
+
+    /// An item's vector goes on through the spans that touch it.
+    pub fn lengthen_whole(&mut self, saw: &Seen) {
+        for SeenWhole { seen, .. } in &mut self.whole {
+            for span in self.spans.iter() {
+                if span.after <= seen.get(span.origin).max(saw.get(span.origin)) {
+                    seen.add(span.last_dot());
+                }
             }
         }
     }
@@ -106,13 +159,9 @@ impl OwnEdits {
         self.blurred_items = self.blurred_items.take().and_then(|it| it.with(item));
     }
 
-    /// A span does not say of which items its edits are.
     fn blur_old_spans(&mut self, newest: usize) {
-        let dropped = self.spans.keep_newest(newest);
-        if !dropped.is_empty() {
-            self.blurred.join(&dropped);
-            self.blurred_items = None;
-        }
+        let dropped = Dropped::Spans(self.spans.keep_newest(newest));
+        self.blur(dropped);
     }
 
     pub fn join_but_for_spans(&mut self, other: &Self) {

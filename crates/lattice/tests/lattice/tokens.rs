@@ -233,6 +233,60 @@ fn a_token_that_was_told_of_more_items_than_it_has_room_for_takes_no_less_of_the
 }
 
 #[test]
+fn what_stale_token_has_told_is_taken_or_refused_but_never_forgotten() {
+    for (edited, refreshed) in [(40, 0), (0, 31), (0, 40), (200, 200)] {
+        let (mut west, mut ann) = (Replica::list_of_format_6(1), Session::default());
+        let jars = Vec::from_iter((0..200).map(|nth| format!("jar {nth}")));
+        ["milk", "tea"].into_iter().for_each(|item| _ = west.plain(add(item, 5)));
+        west.everywhere = west.have.clone();
+        ann.token = west.fresh_token(Token::default(), &sealed(1, &[REMOVE]));
+        for item in &jars[..refreshed] {
+            ann.token = west.fresh_token(ann.token, &sealed(1, &[Edit::Remove { item }]));
+        }
+        jars[..edited].iter().chain(&jars[..edited]).for_each(|it| ann.edit(&mut west, add(it, 1)).unwrap());
+        let due = if refreshed < 32 { (Ok(()), 0) } else { (Err(Rejected::TokenTooOld), 5) };
+        assert_eq!(
+            (ann.edit(&mut west, REMOVE), west.shown().quantity("milk")),
+            due,
+            "{edited}, {refreshed}"
+        );
+    }
+}
+
+#[test]
+fn no_batch_pushes_what_a_claim_has_told_out_of_a_token() {
+    let (mut west, mut ann) = (Replica::list_of_format_6(1), Session::default());
+    ann.token = told_of_jars(&mut west, 32);
+    let tins = Vec::from_iter((0..100).map(|nth| format!("tin {nth}")));
+    for serial in [1000, 1001] {
+        let request = sealed(serial, &Vec::from_iter(tins.iter().map(|it| add(it, 1))));
+        let (accepted, _) = west.submit(&request, &ann.token).unwrap();
+        ann.token = west.token_of_edit(ann.token, &request, accepted);
+    }
+    for item in (0..32).map(|nth| format!("jar {nth}")) {
+        assert_eq!(
+            (ann.edit(&mut west, Edit::Remove { item: &item }), west.shown().quantity(&item)),
+            (Ok(()), 0)
+        );
+    }
+}
+
+#[test]
+fn a_join_of_concurrent_adds_is_not_too_old_for_their_sum() {
+    for (rounds, at_once, bobs_item) in [(1, 600, "tea"), (2, 300, "tea"), (1, 600, "milk")] {
+        let (mut west, mut ann) = (Replica::list_of_format_6(1), Session::default());
+        west.plain(add(bobs_item, 1000));
+        for _ in 0..rounds {
+            let answers = Vec::from_iter((0..at_once).map(|_| ann.send(&mut west, add("milk", 1)).unwrap()));
+            ann.token.join_all(&answers);
+        }
+        (0..2).for_each(|_| _ = west.collect(256));
+        let due = if bobs_item == "tea" { (Ok(()), 0) } else { (Err(Rejected::TokenTooOld), 1600) };
+        assert_eq!((ann.edit(&mut west, REMOVE), west.shown().quantity("milk")), due, "{rounds} rounds");
+    }
+}
+
+#[test]
 fn an_edit_that_is_resent_under_a_later_token_takes_no_later_edit() {
     for (first, between, due) in
         [(&[REMOVE][..], 0, 3), (&[REMOVE], 20, 3), (&[Edit::Set { item: "milk", quantity: 2 }], 0, 5)]

@@ -21,9 +21,7 @@ impl<O: Object> Visit<'_, O> {
         self.shorten(&mut token);
         self.extend_token(&mut token);
         self.note_epoch(&mut token, frontier);
-        if self.cx.format() >= FORMAT_6 {
-            token.list_blurred_items();
-        }
+        self.list_blurred_items(&mut token);
         token.show_items(items, frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
         self.note_spread(&mut token);
         token
@@ -120,6 +118,7 @@ impl<O: Object> Visit<'_, O> {
     ) -> Token {
         let (items, frontier) = (self.slot.object.taken_items(&request.edit), self.lasting_frontier());
         self.note_epoch(&mut token, &frontier);
+        self.list_blurred_items(&mut token);
         token.refresh(&items, &frontier, self.slot.object.clock(), &self.unreplicated_edits());
         blind.unsalvaged.iter().for_each(|(dot, payload)| token.refresh_by_unmerged(&items, *dot, payload));
         self.note_spread(&mut token);
@@ -136,6 +135,12 @@ impl<O: Object> Visit<'_, O> {
     pub(super) fn has_lost_spread(&self, dot: Dot, blind: &BlindSpots) -> bool {
         !self.can_show(dot)
             && (dot.number > self.replica.merged_everywhere(dot.origin) || blind.is_provisional)
+    }
+
+    fn list_blurred_items(&self, token: &mut Token) {
+        if self.cx.format() >= FORMAT_6 {
+            token.list_blurred_items();
+        }
     }
 
     fn note_spread(&self, token: &mut Token) {
