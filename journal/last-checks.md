@@ -136,7 +136,7 @@ Its changes at east were +9, −6, +5, −3, −3, +1, +4, −3, −3, +2 and �
 A replay gives just those, if east is cut off after the +9, and one stranded session resends its two decreases of 3 before the majority's checkout. So does the control.
 That is right: those two take from the receipt, the −6 dies with the add that it saw, and the other three cannot take all of the later adds.
 
-The ledger forgets an item at 0, as if every checkout had an unbroken run of its edits. **That is not fixed.** It needs `mix.hides`, and a decrease, an add, a decrease to 0, a rescue and a checkout within one cut.
+The ledger forgets an item at 0, as if every checkout had an unbroken run of its edits. It [was fixed later](bugs/ledger-forgot-an-item-at-zero.md). It needs `mix.hides`, and a decrease, an add, a decrease to 0, a rescue and a checkout within one cut.
 It came once in 180,000 edits of these mixes, and is far less likely in CI's.
 
 ## The last runs of CI

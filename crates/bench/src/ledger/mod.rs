@@ -66,7 +66,7 @@ pub struct Ledger {
     /// How many items the side keeps on the list.
     pub target: u16,
     pub round: u64,
-    /// By serial number. An item that is gone stays only while it is claimed.
+    /// By serial number. An item that is gone stays only while it is claimed, or [may return](Item::may_return).
     items: Vec<Item>,
     next_serial: u32,
     /// No checkout has bought any of the items from this number on.
@@ -110,6 +110,11 @@ pub struct Item {
     /// Its last `set` may have missed such edits, which do not make a token stale.
     has_leftovers: bool,
     was_relearnt: bool,
+    /// It has had a decrease since it was last replaced or agreed.
+    has_open_decrease: bool,
+    /// What those of them come to that a checkout may have without the item's earlier edits: they were sent twice, or
+    /// to another replica. What one takes from the receipt, it no longer takes from the adds that the checkout lacked.
+    overtaking: u8,
     /// Some session has seen edits of it by a `stale_token`, and perhaps by no read.
     was_refreshed: bool,
     /// It was learnt again from an answer that its own replica may be behind. A decrease there may still take from
@@ -128,7 +133,7 @@ pub struct Item {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Certainty {
     Known,
-    /// Its last decrease, of this much, may have died with a checkout, in whole or in part.
+    /// Decreases of this much may have died with a checkout, or been spent on its receipt, in whole or in part.
     MayBeHigherBy(u8),
     ToRelearn,
     Unknowable,
@@ -220,6 +225,8 @@ impl Item {
             can_hide_edits: false,
             has_leftovers: false,
             was_relearnt: false,
+            has_open_decrease: false,
+            overtaking: 0,
             was_refreshed: false,
             may_miss_checkout: false,
             agreed: None,
@@ -242,9 +249,19 @@ impl Item {
         !self.busy && self.certainty == Certainty::Known
     }
 
+    /// It is at zero by decreases, of which some may yet [overtake](Self::overtaking) its adds.
+    fn may_return(&self) -> bool {
+        self.quantity == 0 && self.has_open_decrease
+    }
+
+    fn note_overtaking(&mut self, amount: i64) {
+        self.overtaking = self.overtaking.saturating_add(amount.try_into().unwrap_or(u8::MAX));
+    }
+
     fn is_spent(&self, round: u64) -> bool {
         self.is_usable()
             && self.quantity == 0
+            && !self.may_return()
             && (self.holder == NOBODY || u64::from(self.held_round) < round)
     }
 }
@@ -401,6 +418,12 @@ impl Ledger {
         };
         if replaces {
             item.has_leftovers = item.can_hide_edits && !token_saw_all;
+            (item.has_open_decrease, item.overtaking) = (false, 0);
+        } else if takes_away {
+            item.has_open_decrease = true;
+            if manner.repeated || !item.source.is_heard(Heard::Replica(source)) {
+                item.note_overtaking((item.quantity - quantity).into());
+            }
         }
         item.can_hide_edits |= takes_away;
         item.was_refreshed |= manner.refreshed_by.is_some();
@@ -427,6 +450,9 @@ impl Ledger {
         };
         let item = &mut self.items[at];
         (item.source, item.agreed) = (item.source.and(Source::UNKNOWN), None);
+        if item.has_open_decrease {
+            item.overtaking = u8::MAX;
+        }
         if relied_on_replica {
             item.certainty = Certainty::Unknowable;
         } else if item.quantity == 0 {
@@ -441,6 +467,16 @@ impl Ledger {
         let may_rest_on_others = |item: &Item| item.has_leftovers || item.was_refreshed;
         for item in self.items.iter_mut().filter(|item| item.writer == session && may_rest_on_others(item)) {
             item.writer = NOBODY;
+        }
+    }
+
+    /// Among those edits is a decrease of this item by so much.
+    pub fn resends_decrease(&mut self, item: &str, amount: i64) {
+        let parsed = names::parse_item(self.side.household, item.as_bytes());
+        if let Some(at) = parsed.filter(|it| self.is_own(it.0)).and_then(|it| self.find(it.1))
+            && self.items[at].has_open_decrease
+        {
+            self.items[at].note_overtaking(amount);
         }
     }
 

@@ -52,10 +52,21 @@ impl Ledger {
         }
         self.shown(ticket, &Listing::of(list), heard, checks);
         let own = self.item_of(ticket.intent);
+        let (round, mut is_any_spent) = (self.round, false);
         for (at, item) in self.items.iter_mut().enumerate() {
             if item.is_fixed_for(ticket, heard) || (own == Some(at) && item.is_seen_by(ticket, heard)) {
                 item.agreed = item.agreed.or(NonZeroU32::new(outcome.position as u32));
+                // No later checkout lacks any of its edits, and the ledger has allowed for all earlier ones.
+                if item.has_open_decrease && list.round == round {
+                    (item.has_open_decrease, item.overtaking) = (false, 0);
+                    if item.is_spent(round) {
+                        (is_any_spent, self.dropped) = (true, self.dropped.max(item.settled));
+                    }
+                }
             }
+        }
+        if is_any_spent {
+            self.items.retain(|item| !item.is_spent(round));
         }
     }
 

@@ -366,6 +366,43 @@ fn an_item_that_a_decrease_hid_stays_hidden() {
     assert!(!story.ends_with(&[(serial, 2)], 0));
 }
 
+/// Milk is 9 everywhere. Behind a cut it goes to 3, 8, 5 and 0, and the majority checks out.
+#[test]
+fn a_hidden_item_returns_by_at_most_the_decreases_that_overtook_its_adds() {
+    let may_show = |resent: &[i64], last_at: Source, round: u64, quantity: i64| {
+        let mut story = Story::new(0);
+        let serial = story.add(9);
+        for (quantity, at) in [(3, HERE), (8, HERE), (5, HERE), (0, last_at)] {
+            let change =
+                story.ledger.send(Intent::Edit { serial, quantity, replaces: false }, ANN, Past::NONE);
+            story.ledger.edited(&change, at, Manner::default());
+        }
+        let name = story.ledger.item_name(serial);
+        resent.iter().for_each(|amount| story.ledger.resends_decrease(&name, *amount));
+        story.reads(ANN, HERE, &Vec::from_iter((quantity > 0).then_some((serial, quantity))), round)
+    };
+    for (resent, last_at, round, most) in
+        [(&[][..], HERE, 1, 0), (&[3], HERE, 0, 0), (&[3], HERE, 1, 3), (&[], THERE, 1, 5)]
+    {
+        let allowed = Vec::from_iter((0..10).filter(|it| may_show(resent, last_at, round, *it)));
+        assert_eq!(allowed, Vec::from_iter(0..=most), "{resent:?}, {last_at:?}, round {round}");
+    }
+}
+
+#[test]
+fn a_hidden_item_is_dropped_once_its_edits_are_agreed() {
+    let mut story = Story::new(0);
+    let (milk, eggs) = (story.add(2), story.add(2));
+    let hide =
+        story.ledger.send(Intent::Edit { serial: milk, quantity: 0, replaces: false }, ANN, Past::NONE);
+    story.ledger.edited(&hide, HERE, Manner::default());
+    assert!(story.claims(BOB, eggs, Verdict::Won, BOB, 1));
+    assert_eq!(story.ledger.find(milk), None);
+    story.ledger.resends_decrease(&story.ledger.item_name(milk), 2);
+    assert!(story.reads(ANN, HERE, &[], 1));
+    assert!(!story.reads(ANN, HERE, &[(milk, 1)], 1));
+}
+
 #[test]
 fn a_repeated_add_counts_once_and_is_bought_once() {
     let mut story = Story::new(0);

@@ -73,7 +73,12 @@ impl Ledger {
         (self.round, self.dropped, self.unbought_from) = (round, self.tick(), self.next_serial);
         self.items.retain(|item| !item.is_spent(round));
         for item in self.items.iter_mut().filter(|item| item.certainty != Certainty::Unknowable) {
-            item.certainty = Certainty::ToRelearn;
+            // A checkout that has an unbroken run of its edits leaves it at zero.
+            item.certainty = match (item.may_return() && item.is_usable(), item.overtaking) {
+                (false, _) | (_, u8::MAX) => Certainty::ToRelearn,
+                (true, 0) => Certainty::Known,
+                (true, more) => Certainty::MayBeHigherBy(more),
+            };
         }
     }
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use trellis_api::ErrorCode;
+use trellis_api::request::Call;
+use trellis_api::{ChangeRequest, ErrorCode};
 use trellis_client::{CallExt, Error, Finished, Route, Submission};
 
 use super::demanded::Failure;
@@ -60,6 +61,11 @@ impl Traffic<'_> {
         };
         if !edits.is_empty() {
             self.books.ledger(ledger).resends_edits_of(ticket.session);
+        }
+        for answered in &edits {
+            if let Call::Change(change @ ChangeRequest { by: ..0, .. }) = &answered.edit {
+                self.books.ledger(ledger).resends_decrease(&change.item, -change.by);
+            }
         }
         self.tally.second(planned).rescues += 1;
         let rescue = Rescue::new(edits, call.call.token());
