@@ -191,6 +191,7 @@ These twelve, in this order, explain most of the design.
 | [excuses-taken-back](excuses-taken-back.md) | Excuses that the checks have lost |
 | [flooded-node-left-calls-unanswered](flooded-node-left-calls-unanswered.md) | A flooded node left calls unanswered: the audit had stopped one of its threads |
 | [limits-tried-again](limits-tried-again.md) | Trying to refute the limits again |
+| [makers-of-ids](makers-of-ids.md) | Telling a copy from a stranger's edit by who made its id, and when |
 | [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
 | [removed-item-on-an-old-disk](removed-item-on-an-old-disk.md) | What tells a removed add on an old disk from a new one, when every record of progress is lost |
 | [epochs](epochs.md) | An accepted loss begins an epoch, and ids may be only a minute ahead |

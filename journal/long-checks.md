@@ -23,7 +23,7 @@ These are too long for CI, and each result holds only for its commit. [Testing](
 | Seed | What failed | Now |
 |---|---|---|
 | 410012157 | [A wrong `session_lost`](bugs/note-of-loss-spanned-retired-edits.md) | Fixed, but for old lists |
-| 411000987 | [A needless `behind`](bugs/removal-at-a-refilling-node-doubted-later-edits.md) | Open, with a story |
+| 411000987 | [A needless `behind`](bugs/removal-at-a-refilling-node-doubted-later-edits.md) | Fixed later |
 | 410011421 | [A needless `id_expired`](bugs/imported-ids-from-ahead-barred-new-ones.md) | Open, with a story |
 | 410000904, 411005278 | Claims stalled behind [narrow](bugs/nearly-blocked-leader-stays.md) and [flapping](bugs/flapping-relay-outranked-a-sound-link.md) links | Open, with stories |
 | 410012356 | [A counter's position had no outcome](leads.md#a-counters-position-with-no-outcome) | Probably the simulator's fault. It has no story |

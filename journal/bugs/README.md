@@ -8,6 +8,7 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 Each says what is left, and whether a fix for that has been tried.
 
 - [A session that has read its own unanswered copy stays stranded](own-unanswered-copy-strands-a-session.md)
+- [One session's failover closed a list at the majority](failover-closed-a-list.md)
 - [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [An old node ignores `expect` and `exact` over plain gRPC](old-node-ignores-expect.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
@@ -560,6 +561,8 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A replayed remove took what a brief claim had told, and the guard refused too much](replay-after-a-brief-claim.md)
 - [A token forgot what `stale_token` had told it, and a batch pushed a claim's item out](token-forgot-what-stale-token-told.md)
 - [A session's concurrent adds made its own token too old](concurrent-adds-made-their-token-too-old.md)
+- [A rescue dropped the edits of a joined token](rescue-dropped-a-joined-tokens-edit.md)
+- [The benchmark's ledger forgot an item that decreases had hidden](ledger-forgot-an-item-at-zero.md)
 - [A rescue mistook whose edits the session had read](rescue-mistook-whose-edits-it-had-read.md)
 - [A retry at a lagging node was answered as a first copy](retry-was-answered-as-a-first-copy.md)
 - [Rust's feed waited at a paused node, past its deadline](rust-feed-waited-at-a-paused-node.md)

@@ -13,7 +13,7 @@ An edit's answer moves an item's own vector over the session's rows, but no conc
 
 ## Fix
 
-An answer about a long item now says how far that item has no edit which the session lacks. A join carries that vector on through the spans that touch it (`lengthen_whole`).
+If a token lacks over 256 edits of an item, one answer in eight now says how far that item has none which the session lacks. A join carries that vector on through the spans that touch it (`lengthen_whole`).
 
 Letting spans count against a seal was set aside on paper. The seal would have to keep where each origin's edits of the item begin, which changes stored bytes, and it would mend no more histories.
 
@@ -27,4 +27,4 @@ If others' edits of the list fall between the concurrent adds, the vector stops 
 
 ## Cost
 
-The answer to an edit of a long item, under a token that lacks some of the list's edits, can have one more vector: about 14 bytes.
+Such an answer has one more vector: about 14 bytes. A first version gave it with every answer about an item of over 32 edits, which `a_token_stays_short_after_any_run_of_calls` refused.

@@ -14,7 +14,7 @@ A token keeps a vector for each of up to 32 items. Some only restate the session
 
 ## Fix
 
-Each vector has a `Source`, and each source has its own room (`crates/lattice/src/token/own.rs`). Whatever leaves a token is a `#[must_use] Dropped`, which only `blur` takes.
+Each vector has a `Source`, and each source has its own room (`crates/lattice/src/token/own.rs`). Before format 7, claims and `stale_token` share one. Whatever leaves a token is a `#[must_use] Dropped`, which only `blur` takes.
 From format 6 on, the token of `stale_token` also lists the items that it blurs, so no other item's edit is refused for them.
 
 ## Test

@@ -15,15 +15,19 @@ export function randomHex(bytes: number): string {
   return Array.from(crypto.getRandomValues(new Uint8Array(bytes)), (byte) => hex(byte, 2)).join("");
 }
 
+/** Ends each id of one client, so that a node can tell that no other client's edit is a copy of one of its own. */
+const newMark = () => hex(0xb500_0000 + (parseInt(randomHex(3), 16) >> 3), 8);
+let processMark: string | undefined;
+
 /** A fresh UUIDv7 by this device's clock. `Client.newId` corrects that clock. */
 export function newId(): string {
-  return idAt(Date.now());
+  return idAt(Date.now(), (processMark ??= newMark()));
 }
 
-function idAt(unixMs: number): string {
-  const random = randomHex(10);
+function idAt(unixMs: number, mark: string): string {
+  const random = randomHex(6);
   const variant = hex(8 | (parseInt(random.slice(3, 4), 16) & 3), 1);
-  return hyphenated(`${hex(Math.max(0, Math.floor(unixMs)), 12)}7${random.slice(0, 3)}${variant}${random.slice(4, 19)}`);
+  return hyphenated(`${hex(Math.max(0, Math.floor(unixMs)), 12)}7${random.slice(0, 3)}${variant}${random.slice(4, 11)}${mark}`);
 }
 
 function hyphenated(digits: string): string {
@@ -51,6 +55,7 @@ export class Moment {
 export class Clock {
   /** How far each node's clock is ahead of ours, and when it said so. */
   readonly #readings = new Map<string, { leadMs: number; at: number }>();
+  readonly #mark = newMark();
 
   /** The node's clock showed `unixMs` at some time since it was `asked`. */
   heard(node: string, unixMs: number, asked: Moment): void {
@@ -64,12 +69,12 @@ export class Clock {
   }
 
   newId(ageMs = 0): string {
-    return idAt(this.now() - ageMs);
+    return idAt(this.now() - ageMs, this.#mark);
   }
 
   /** An id of this time, or of the present if that is later. */
   newIdFrom(unixMs: number): string {
-    return idAt(Math.max(this.now(), unixMs));
+    return idAt(Math.max(this.now(), unixMs), this.#mark);
   }
 
   newIdAfter(id: string): string {

@@ -3,6 +3,7 @@
 //! Nodes judge an id by the time in it, so a device whose clock is hours off could never claim anything. Ids
 //! therefore take the nodes' time. But a node's clock can be wrong too, so it is the median that counts.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -11,14 +12,27 @@ use uuid::{Uuid, Variant, Version};
 /// Clocks that are this close agree. It is far more than an answer is usually under way.
 const TOLERANCE_MILLIS: i64 = 5000;
 
-/// A fresh UUIDv7 in text, by this device's clock. [`crate::Client::new_id`] corrects that clock.
-pub fn new_id() -> String {
-    id_at(device_millis())
+/// Ends each id of one client, so that a node can tell that no other client's edit is a copy of one of its own.
+#[derive(Clone, Copy)]
+struct Mark(u32);
+
+impl Default for Mark {
+    fn default() -> Self {
+        Self(0xb500_0000 | rand::random::<u32>() >> 11)
+    }
 }
 
-fn id_at(unix_millis: i64) -> String {
+/// A fresh UUIDv7 in text, by this device's clock. [`crate::Client::new_id`] corrects that clock.
+pub fn new_id() -> String {
+    static MARK: LazyLock<Mark> = LazyLock::new(Mark::default);
+    id_at(device_millis(), *MARK)
+}
+
+fn id_at(unix_millis: i64, mark: Mark) -> String {
     // `Uuid::now_v7` takes a process-wide lock and a system call, for an order within the millisecond that we don't need.
-    let id = uuid::Builder::from_unix_timestamp_millis(unix_millis as u64, &rand::random()).into_uuid();
+    let mut random: [u8; 10] = rand::random();
+    random[6..].copy_from_slice(&mark.0.to_be_bytes());
+    let id = uuid::Builder::from_unix_timestamp_millis(unix_millis as u64, &random).into_uuid();
     id.hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned()
 }
 
@@ -62,6 +76,7 @@ impl Moment {
 #[derive(Default)]
 pub(crate) struct Clock {
     correction_millis: AtomicI64,
+    mark: Mark,
 }
 
 impl Clock {
@@ -77,12 +92,12 @@ impl Clock {
     }
 
     pub fn new_id(&self) -> String {
-        id_at(self.now_millis())
+        id_at(self.now_millis(), self.mark)
     }
 
     /// An id of this time, or of the present if that is later.
     pub fn new_id_from(&self, unix_millis: u64) -> String {
-        id_at(self.now_millis().max(unix_millis as i64))
+        id_at(self.now_millis().max(unix_millis as i64), self.mark)
     }
 
     pub fn new_id_after(&self, id: &str) -> String {

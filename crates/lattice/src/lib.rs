@@ -37,7 +37,7 @@ pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Prevailing, R
 pub use prefetch::{Purpose, prefetch, prefetch_room};
 pub use request::{EditId, EditRequest, RequestId, Writer};
 pub use spans::Span;
-pub use token::{Epoch, ItemKey, Recent, RecentEdits, Token};
+pub use token::{Epoch, ItemKey, Recent, RecentEdits, ResentRuns, Token};
 pub use version::{Dot, Frontier, Origin, Seen};
 
 /// An edit as its object's type encodes it. Most fit inline.

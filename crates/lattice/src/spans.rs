@@ -112,6 +112,10 @@ impl Spans {
         });
     }
 
+    pub fn retain(&mut self, keeps: impl Fn(&Span) -> bool) {
+        self.0.retain(keeps);
+    }
+
     /// Takes out the dot, and its origin's later ones.
     pub fn drop_from(&mut self, dot: Dot) {
         for span in self.0.iter_mut().filter(|it| it.origin == dot.origin) {

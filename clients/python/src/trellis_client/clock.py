@@ -5,6 +5,7 @@ take the nodes' time. But a node's clock can be wrong too, so it is the median t
 """
 
 import os
+import secrets
 import time
 import uuid
 from dataclasses import dataclass
@@ -15,15 +16,23 @@ TOLERANCE_SECONDS = 5.0
 READING_LASTS_SECONDS = 60.0
 
 
+def _new_mark() -> str:
+    """Ends each id of one client, so that a node can tell that no other client's edit is a copy of one of its own."""
+    return f"{0xB500_0000 | secrets.randbits(21):08x}"
+
+
+_PROCESS_MARK = _new_mark()
+
+
 def new_id() -> str:
     """A fresh UUIDv7 by this device's clock. `Client.new_id` corrects that clock."""
-    return _id_at(time.time())
+    return _id_at(time.time(), _PROCESS_MARK)
 
 
-def _id_at(seconds: float) -> str:
+def _id_at(seconds: float, mark: str) -> str:
     millis, random = f"{max(0, int(seconds * 1000)):012x}", os.urandom(10)
     digits, variant = random.hex(), "89ab"[random[9] & 3]
-    return f"{millis[:8]}-{millis[8:]}-7{digits[:3]}-{variant}{digits[3:6]}-{digits[6:18]}"
+    return f"{millis[:8]}-{millis[8:]}-7{digits[:3]}-{variant}{digits[3:6]}-{digits[6:10]}{mark}"
 
 
 def millis_of(id: str) -> int:
@@ -62,6 +71,7 @@ class Clock:
         # How far each node's clock is ahead of ours, and when it said so.
         self._readings: dict[str, tuple[float, float]] = {}
         self._correction = 0.0
+        self._mark = _new_mark()
 
     def heard(self, node: str, seconds: float, asked: Moment) -> None:
         """The node's clock showed `seconds` at some time since it was `asked`."""
@@ -76,11 +86,11 @@ class Clock:
         return all(abs(lead) <= TOLERANCE_SECONDS for lead in self._leads())
 
     def new_id(self, age: float = 0.0) -> str:
-        return _id_at(self._now() - age)
+        return _id_at(self._now() - age, self._mark)
 
     def new_id_from(self, unix_millis: int) -> str:
         """An id of this time, or of the present if that is later."""
-        return _id_at(max(self._now(), (unix_millis + 0.5) / 1000))
+        return _id_at(max(self._now(), (unix_millis + 0.5) / 1000), self._mark)
 
     def new_id_after(self, id: str) -> str:
         return self.new_id_from(millis_of(id) + 1 if id else 0)

@@ -23,7 +23,7 @@ use super::replay::order;
 use super::row::{Age, Kind, MAX_PLACE, Row, unpack};
 use super::work::ROW_READ;
 use super::{Items, Part, doubt};
-use crate::token::{ItemFilter, Name, OwnEdits};
+use crate::token::{ItemFilter, Mark, Name, OwnEdits, Stretch};
 use crate::{Accepted, Dot, EditId, Point, Rejected, RequestId, Seen, Submission};
 
 /// An edit goes this much higher for each earlier one whose place nobody here knows. That one then seldom has to move.
@@ -143,6 +143,7 @@ impl Items {
         let accepted = Accepted {
             name,
             ids: age.bound(),
+            maker: Stretch::ANY,
             items,
             parts: parts.len(),
             seen_whole: Vec::new(),
@@ -155,7 +156,12 @@ impl Items {
             is_repeat: false,
         };
         let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, own, awaited: Vec::new() };
-        terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
+        let row = terms.row(0, &parts[0]);
+        terms.accepted.name = row.name(parts[0].item);
+        terms.accepted.maker = match age {
+            Age::DatedByANode(millis) if !request.is_first_copy => Stretch::at(Mark::OF_A_NODE, millis),
+            _ => row.maker(),
+        };
         Ok(terms)
     }
 
@@ -293,6 +299,12 @@ impl Terms<'_> {
             rank: if has_rank { Rank::of(self.submission.request) } else { Rank::NONE },
             id: *id,
             age: *age,
+            mark: self
+                .submission
+                .request
+                .id
+                .filter(|_| self.submission.is_of_format_7)
+                .map_or(Mark::ANY, Mark::of_id),
             is_listed,
             is_of_flow,
             batch: *batch,

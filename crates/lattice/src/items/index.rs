@@ -5,15 +5,15 @@ use std::collections::VecDeque;
 use super::Items;
 use super::row::Row;
 use super::tree::{Only, Tree};
-use crate::token::{IdBound, MAX_RECENT};
+use crate::token::{IdBound, MAX_RECENT, Makers};
 use crate::{EditId, Origin, Recent, RecentEdits, Seen};
 
 /// Of a large object. It is made when it is first needed, and whatever drops rows drops it.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Index {
     ids: Tree<Only<EditId>>,
-    /// Oldest first.
-    newest: Vec<(Origin, VecDeque<Recent>)>,
+    /// Oldest first, and the makers of the earlier ones.
+    newest: Vec<(Origin, VecDeque<Recent>, Makers)>,
     /// Of all that it has noted as new.
     new_ids: IdBound,
 }
@@ -21,7 +21,11 @@ pub(super) struct Index {
 impl Index {
     pub fn heap_bytes(&self) -> usize {
         self.ids.heap_bytes()
-            + self.newest.iter().map(|it| it.1.capacity()).sum::<usize>() * size_of::<Recent>()
+            + self
+                .newest
+                .iter()
+                .map(|it| it.1.capacity() * size_of::<Recent>() + it.2.heap_bytes())
+                .sum::<usize>()
     }
 
     pub fn note(&mut self, item: &[u8], row: &Row) {
@@ -31,30 +35,36 @@ impl Index {
 
     pub fn newest_beyond(&self, since: &Seen) -> RecentEdits {
         let mut edits = RecentEdits::new();
-        for (origin, newest) in &self.newest {
+        for (origin, newest, makers) in &self.newest {
             let number = since.get(*origin);
             let (first, start) = (newest.partition_point(|it| it.dot.number <= number), edits.len());
-            edits.extend(newest.range(first..).copied());
+            edits.extend(newest.range(first..).cloned());
             if first == 0 && newest.len() == MAX_RECENT {
                 (edits[start].follows_unlisted, edits[start].ids) = (true, self.new_ids);
+                let mut makers = makers.clone();
+                makers.retain(|dot| !since.has(dot));
+                edits[start].unlisted_makers = Some(makers.into());
             }
         }
         edits
     }
 
     fn note_if_new(&mut self, item: &[u8], row: &Row) {
-        let at = self.newest.iter().rposition(|(origin, _)| *origin == row.dot.origin).unwrap_or_else(|| {
-            self.newest.push((row.dot.origin, VecDeque::new()));
-            self.newest.len() - 1
-        });
+        let at =
+            self.newest.iter().rposition(|(origin, ..)| *origin == row.dot.origin).unwrap_or_else(|| {
+                self.newest.push((row.dot.origin, VecDeque::new(), Makers::default()));
+                self.newest.len() - 1
+            });
         self.new_ids.join(row.id_bound());
-        let newest = &mut self.newest[at].1;
+        let (_, newest, makers) = &mut self.newest[at];
         if newest.len() == MAX_RECENT && row.dot < newest[0].dot {
-            return;
+            return makers.add(row.dot, row.maker());
         }
         if let Err(at) = newest.binary_search_by_key(&row.dot, |it| it.dot) {
             newest.insert(at, row.recent(item));
-            newest.drain(..newest.len().saturating_sub(MAX_RECENT));
+            newest
+                .drain(..newest.len().saturating_sub(MAX_RECENT))
+                .for_each(|it| makers.add(it.dot, it.maker));
         }
     }
 }

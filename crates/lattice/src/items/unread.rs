@@ -14,6 +14,8 @@ use crate::{Dot, EditId, ItemKey, Point, Rejected, Seen, Span};
 
 /// So many of an origin's rows are looked at for one request. The next goes on from there.
 const MAX_ROWS_PASSED: usize = 256;
+/// One answer in so many tells of a run. A run that is summed has hundreds that could.
+const RUN_SHARE: u64 = 8;
 
 /// Whether one of the rows leaves the other only because it has not seen it.
 fn is_spared(pile: Pile, rows: &[Row], other: &Row) -> bool {
@@ -112,24 +114,24 @@ impl Items {
     /// One unseen edit of another item holds its vector back for good. Its own edits would then be summed and blurred as
     /// if they were others', and it would get `token_too_old`.
     ///
-    /// No concurrent edit's token has the others. So the answers about a long item say where its unseen edits begin, and
+    /// No concurrent edit's token has the others. So a few answers in a long run of unseen edits say where that begins, and
     /// their join [goes on from there](crate::token::OwnEdits::lengthen_whole).
     pub(super) fn seen_whole(&self, terms: &Terms, parts: &[Part]) -> Vec<SeenWhole> {
-        let is_first_of_its_item = terms.own.is_none() && parts.len() == 1;
-        if terms.accepted.was_current
-            || terms.accepted.saw_all
-            || is_first_of_its_item && !self.piles.has_long()
-        {
+        let may_tell_of_a_run = terms.id.0.is_multiple_of(RUN_SHARE) && self.piles.has_long();
+        let is_first = terms.own.is_none() && parts.len() == 1;
+        if terms.accepted.was_current || terms.accepted.saw_all || is_first && !may_tell_of_a_run {
             return Vec::new();
         }
         let whole = |item: &[u8]| {
-            let is_long = self.piles.has_long() && self.piles.get(self.context(), item).long.is_some();
-            let (seen, passed) =
-                (is_long || !is_first_of_its_item).then(|| self.pass_own_rows(terms, item))??;
+            let (seen, passed) = self.pass_own_rows(terms, item)?;
             let own_rows = passed + parts.iter().filter(|part| part.item == item).count();
             let is_kept = terms.own.is_some_and(|own| own.seen_whole(item).is_some());
-            let whole = SeenWhole { item: ItemKey::of(item), seen, source: Source::OwnEdits };
-            (is_kept || own_rows > 1 || is_long && !whole.seen.is_empty()).then_some(whole)
+            let is_in_a_run = || {
+                let saw = self.saw_of(terms, item);
+                !seen.is_empty() && self.pile_to_bind(item).beyond(&saw).nth(MAX_ROWS_PASSED).is_some()
+            };
+            let is_due = is_kept || own_rows > 1 || may_tell_of_a_run && is_in_a_run();
+            is_due.then(|| SeenWhole { item: ItemKey::of(item), seen, source: Source::OwnEdits })
         };
         match parts {
             [only] => Vec::from_iter(whole(only.item)),

@@ -45,14 +45,13 @@ impl Items {
         if let Some(record) = self.unreplicated.as_mut().filter(|it| since.covers(&it.since)) {
             record.edits.retain(|it| !since.has(it.dot));
             record.since.clone_from(&since);
-            let edits = RecentEdits::from_slice(&record.edits);
+            let edits = record.edits.clone();
             debug_assert_eq!(edits.len(), self.search_beyond(&since).len());
             return edits;
         }
         let edits = self.search_beyond(&since);
         let is_worth_keeping = self.young >= MIN_YOUNG_ROWS && edits.len() < MAX_RECORDED;
-        self.unreplicated = is_worth_keeping
-            .then(|| Box::new(Unreplicated { since, edits: RecentEdits::from_slice(&edits) }));
+        self.unreplicated = is_worth_keeping.then(|| Box::new(Unreplicated { since, edits: edits.clone() }));
         edits
     }
 

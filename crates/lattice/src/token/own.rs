@@ -12,7 +12,7 @@ use crate::spans::Spans;
 use crate::{Seen, Span};
 
 /// About 1 KiB at most.
-const MAX_SPANS: usize = 256;
+pub(super) const MAX_SPANS: usize = 256;
 /// An edit's answer adds up to so many. It must blur none for them, since a resend is bound to it.
 const SPANS_OF_AN_ANSWER: usize = 2;
 /// Of each [`Source`], unless the last answer was about more.
@@ -32,7 +32,7 @@ pub(crate) struct OwnEdits {
 }
 
 /// The session has seen every edit of the item that the vector covers. It made them, or an answer was about them.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct SeenWhole {
     pub item: ItemKey,
     pub seen: Seen,
@@ -40,17 +40,24 @@ pub(crate) struct SeenWhole {
 }
 
 /// How a session has come to see an item whole. Each has a room of its own, so its edits never push out what it was told.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
     /// The vector covers no edit of the item that the token does not cover otherwise.
     OwnEdits,
-    /// An answer has told it: that of a `brief` claim, or `stale_token`.
-    Told,
+    /// A `brief` claim has told its quantity.
+    Claimed,
+    /// From format 7 on: it came with `stale_token`.
+    Refreshed,
 }
 
 impl Source {
     /// By their numbers in a token's bytes.
-    pub const ALL: [Self; 2] = [Self::OwnEdits, Self::Told];
+    pub const ALL: [Self; 3] = [Self::OwnEdits, Self::Claimed, Self::Refreshed];
+
+    /// A claim's item stays one, so that only later claims push it out.
+    fn after(self, earlier: Self) -> Self {
+        if self == Self::OwnEdits || earlier == Self::Claimed { earlier } else { self }
+    }
 }
 
 /// What a token has had no room for. It must be [blurred](OwnEdits::blur), or an edit would take too little in silence.
@@ -98,7 +105,7 @@ impl OwnEdits {
         if let Some(at) = self.whole.iter().position(|it| it.item == new.item) {
             let old = self.whole.remove(at);
             new.seen.join(&old.seen);
-            new.source = new.source.max(old.source);
+            new.source = new.source.after(old.source);
         }
         self.whole.push(new);
         if let Some(dropped) = self.drop_oldest_whole(MAX_SEEN_WHOLE + MAX_BATCH, 0) {
@@ -134,6 +141,16 @@ impl OwnEdits {
                 self.blurred_items = None;
             }
         }
+    }
+
+    pub fn has_refreshed(&self) -> bool {
+        self.whole.iter().any(|it| it.source == Source::Refreshed)
+    }
+
+    /// In format 6 both share one room.
+    pub fn take_refreshed_for_claimed(&mut self) {
+        let refreshed = self.whole.iter_mut().filter(|it| it.source == Source::Refreshed);
+        refreshed.for_each(|it| it.source = Source::Claimed);
     }
 
     /// An item's vector goes on through the spans that touch it.
@@ -221,7 +238,7 @@ fn a_fresh_token_has_seen_of_its_item_what_it_blurred_to_make_room() {
     let mut token = super::Token::default();
     token.extend();
     for item in 0..MAX_SEEN_WHOLE {
-        token.show_items(&[ItemKey::of(&item.to_le_bytes())], &through(9), 0, &[]);
+        token.refresh(&[ItemKey::of(&item.to_le_bytes())], &through(9), 0, &[]);
     }
     token.refresh(&[ItemKey::of(b"milk")], &through(5), 0, &[]);
     assert!(token.own().unwrap().blurred.has(dot(9)));

@@ -22,22 +22,25 @@ impl Token {
             let spread = |last: Dot| Dot { number: last.number.min(had(last)), ..last };
             let spread: Dots = self.frontier.seen.iter().map(spread).collect();
             extension.spread.refill(&spread);
+            extension.makers.retain(|dot| !extension.spread.has(dot));
+            // A rescue keeps `others` in any case.
+            extension
+                .made
+                .retain(|it| !extension.spread.has(it.last_dot()) && !self.others.has(it.last_dot()));
         }
     }
 
-    /// None unless the replica lacks edits which every replica has had.
+    /// None unless the replica lacks edits which every replica has had. Their last dot may be of another object in the
+    /// shard, so a replica must end the doubt by the shard's progress.
     pub fn as_for_an_old_disk(&self, lacks: impl Fn(Dot) -> bool) -> Option<Self> {
         let spread = &self.extension.as_ref()?.spread;
         let mut lacked = spread.iter().filter(|dot| dot.is_edit() && lacks(*dot)).peekable();
         lacked.peek()?;
         let mut token = self.clone();
         let extension = token.extension_mut();
-        for Dot { origin, number } in lacked {
-            // A part that needs nothing has no frontier.
-            let number = number.max(self.frontier.seen.get(origin));
-            extension.unnamed.add_all_through(Dot { origin, number });
-        }
+        lacked.for_each(|dot| extension.unnamed.add_all_through(dot));
         extension.ids = IdBound::ANY;
+        extension.makers.clear();
         Some(token)
     }
 }

@@ -6,6 +6,7 @@ mod bounds;
 mod carried;
 mod displaced;
 mod erased;
+mod failovers;
 mod hostile;
 mod import_decreases;
 mod import_heal;

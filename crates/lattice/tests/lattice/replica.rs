@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trellis_lattice::list::{self, Edit};
 use trellis_lattice::{
     Accepted, AnyObject, Cut, Dot, EditRequest, Frontier, Key, Object, Origin, Point, Rejected, RequestId,
-    Seen, Span, Submission, Token, counter,
+    ResentRuns, Seen, Span, Submission, Token, counter,
 };
 
 #[derive(Clone)]
@@ -28,6 +28,7 @@ pub struct Replica {
     pub is_of_format_7: bool,
     /// The dot that the last request has added, with the numbers since the one before.
     pub made: Option<Span>,
+    pub resent: ResentRuns,
 }
 
 pub type NewList = fn(u64) -> Replica;
@@ -119,6 +120,7 @@ impl Replica {
             is_of_format_6: false,
             is_of_format_7: false,
             made: None,
+            resent: ResentRuns::default(),
         }
     }
 
@@ -289,7 +291,7 @@ impl Replica {
     pub fn token_of_edit(&mut self, token: Token, request: &EditRequest, accepted: Accepted) -> Token {
         let mut token = self.taken_in(token);
         if let Some(answered) = &request.answered {
-            token.let_go_of_copies(answered);
+            token.let_go_of_copies(answered, &mut self.resent);
             self.shorten(&mut token);
         }
         let (frontier, clock) = (self.frontier(), self.object.clock());
@@ -297,7 +299,14 @@ impl Replica {
             self.object.unreplicated_edits(&self.everywhere)
         });
         token.forget_unnamed(&self.everywhere);
+        self.answer_with(token)
+    }
+
+    fn answer_with(&self, mut token: Token) -> Token {
         token.note_spread(&self.everywhere);
+        if !self.is_of_format_7 {
+            token.drop_parts_of_format_7();
+        }
         travelled(&token)
     }
 
@@ -309,7 +318,7 @@ impl Replica {
             self.object.clock(),
             &self.object.unreplicated_edits(&self.everywhere),
         );
-        travelled(&token)
+        self.answer_with(token)
     }
 
     /// None if the replica is behind the token.
@@ -322,7 +331,7 @@ impl Replica {
                 self.object.clock(),
                 &self.object.unreplicated_edits(&self.everywhere),
             );
-            travelled(&token)
+            self.answer_with(token)
         })
     }
 

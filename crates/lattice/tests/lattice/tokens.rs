@@ -170,6 +170,15 @@ fn a_token_lists_256_items_that_it_has_had_no_room_for_and_then_doubts_all() {
 }
 
 #[test]
+#[should_panic(expected = "TokenTooOld")]
+fn known_issue_brief_claims_of_over_288_items_leave_a_token_good_for_another() {
+    let (mut west, mut ann) = (Replica::list_of_format_7(1), Session::default());
+    ann.token = told_of_jars(&mut west, 300);
+    ann.edit(&mut west, add("milk", 1)).unwrap();
+    ann.edit(&mut west, REMOVE).unwrap();
+}
+
+#[test]
 fn a_join_is_blurred_for_the_items_of_both_tokens_whether_or_not_they_list_them() {
     let mut west = Replica::list_of_format_6(1);
     ["milk", "eggs"].into_iter().for_each(|item| _ = west.plain(add(item, 5)));
@@ -255,11 +264,15 @@ fn what_stale_token_has_told_is_taken_or_refused_but_never_forgotten() {
 
 #[test]
 fn no_batch_pushes_what_a_claim_has_told_out_of_a_token() {
-    let (mut west, mut ann) = (Replica::list_of_format_6(1), Session::default());
+    let (mut west, mut ann) = (Replica::list_of_format_7(1), Session::default());
     ann.token = told_of_jars(&mut west, 32);
     let tins = Vec::from_iter((0..100).map(|nth| format!("tin {nth}")));
-    for serial in [1000, 1001] {
-        let request = sealed(serial, &Vec::from_iter(tins.iter().map(|it| add(it, 1))));
+    let tins = Vec::from_iter(tins.iter().map(|item| Edit::Remove { item }));
+    for serial in [999, 1000, 1001] {
+        let request = sealed(serial, &tins);
+        if serial == 1001 {
+            ann.token = west.fresh_token(ann.token, &request);
+        }
         let (accepted, _) = west.submit(&request, &ann.token).unwrap();
         ann.token = west.token_of_edit(ann.token, &request, accepted);
     }

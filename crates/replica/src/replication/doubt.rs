@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Object, Point, Seen, counter};
+use trellis_lattice::{Dot, Object, Point, Seen, counter};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -30,12 +30,13 @@ impl<O: Object> Visit<'_, O> {
         is_in_doubt(self)
     }
 
-    /// Those that the object has retired, or that no seat has. The peers' progress would end such a doubt too, but it
-    /// passes neither a gap nor an imported edit.
+    /// Those that the object has retired, that are of other objects, or that no seat has.
+    /// The peers' progress would end such a doubt too, but it passes neither a gap nor an imported edit.
     fn copies_that_cannot_come(&mut self, arrived: Duration) -> Seen {
         let (others, now, dots) =
             (self.replica.tenancy.others(), self.cx.now(), self.slot.object.lacked_copies());
-        let retired = Seen::from_iter(dots.iter().filter(|dot| self.can_show(*dot)));
+        let retired =
+            Seen::from_iter(dots.iter().filter(|dot| self.can_show(*dot) || self.is_of_another_object(*dot)));
         if retired == dots || self.replica.peers_in_reach(self.cx) != others {
             return retired;
         }
@@ -50,6 +51,11 @@ impl<O: Object> Visit<'_, O> {
             && self.replica.undrained().is_empty()
             && self.gate(Need::GiveUp(&dots, since)) == Passage::Go;
         if are_lost { dots } else { retired }
+    }
+
+    /// For a dot that the object lacks. A token's bound on [what has spread](trellis_lattice::Token::as_for_an_old_disk) may be one.
+    fn is_of_another_object(&mut self, dot: Dot) -> bool {
+        dot.number <= self.replica.merged_everywhere(dot.origin) && self.gate(Need::Progress) == Passage::Go
     }
 
     /// Asks the peers in reach for the copies that would settle a doubt. Gives up once all have answered.

@@ -1,6 +1,6 @@
 //! The tokens of answers. Each covers the request's.
 
-use trellis_format::{FORMAT_5, FORMAT_6};
+use trellis_format::{FORMAT_5, FORMAT_6, FORMAT_7};
 use trellis_lattice::{Accepted, Dot, ItemKey, Object, RecentEdits, Span};
 
 use super::edit::BlindSpots;
@@ -23,7 +23,7 @@ impl<O: Object> Visit<'_, O> {
         self.note_epoch(&mut token, frontier);
         self.list_blurred_items(&mut token);
         token.show_items(items, frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
-        self.note_spread(&mut token);
+        self.finish_token(&mut token);
         token
     }
 
@@ -59,7 +59,7 @@ impl<O: Object> Visit<'_, O> {
         let sight = has_seen_more.then(|| token.clone().sight_only());
         token.show(frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
         sight.inspect(|it| token.join(it));
-        self.note_spread(token);
+        self.finish_token(token);
     }
 
     /// For a recorded outcome. A process that replays its calls must not widen the removals that follow this one, so
@@ -96,7 +96,7 @@ impl<O: Object> Visit<'_, O> {
         made: Option<Span>,
     ) {
         if let Some(answered) = &request.answered {
-            token.let_go_of_copies(answered);
+            token.let_go_of_copies(answered, self.slot.resent.get_or_insert_default());
             self.shorten(token);
         }
         let (mut frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
@@ -107,7 +107,7 @@ impl<O: Object> Visit<'_, O> {
         self.note_epoch(token, &frontier);
         token.note_edit(accepted, made, &frontier, clock, || self.unreplicated_edits());
         token.forget_unnamed(self.replica.stability.everywhere());
-        self.note_spread(token);
+        self.finish_token(token);
     }
 
     pub(super) fn fresh_token(
@@ -121,7 +121,7 @@ impl<O: Object> Visit<'_, O> {
         self.list_blurred_items(&mut token);
         token.refresh(&items, &frontier, self.slot.object.clock(), &self.unreplicated_edits());
         blind.unsalvaged.iter().for_each(|(dot, payload)| token.refresh_by_unmerged(&items, *dot, payload));
-        self.note_spread(&mut token);
+        self.finish_token(&mut token);
         token
     }
 
@@ -143,9 +143,12 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    fn note_spread(&self, token: &mut Token) {
+    fn finish_token(&self, token: &mut Token) {
         if self.cx.format() >= FORMAT_6 {
             token.note_spread(self.replica.stability.everywhere());
+        }
+        if self.cx.format() < FORMAT_7 {
+            token.drop_parts_of_format_7();
         }
     }
 

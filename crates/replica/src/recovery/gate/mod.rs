@@ -49,6 +49,8 @@ pub enum Need<'a> {
     Merge(&'a Frontier),
     /// To do without these edits for good. Every seat has answered since this time, and none had them.
     GiveUp(&'a Seen, Duration),
+    /// To take it that it has all its edits that the shard's progress counts.
+    Progress,
     /// To offer or propose its next turn.
     Propose,
     /// To take what another replica did at this turn for a part of its own history.
@@ -143,6 +145,7 @@ impl<O: Object> Visit<'_, O> {
                 self.may_any_seat_hold_edits_back(since)
                     || dots.iter().any(|dot| self.may_wait_somewhere(dot.origin)),
             ),
+            Need::Progress => Passage::wait_if(!self.replica.is_clear()),
             Need::Propose => Passage::wait_if(self.has_unstored_lineage()),
             Need::BuildOn(turn) => Passage::wait_if(lineage_of(turn) != lineage_of(self.slot.head.turn)),
             Need::Witness => Passage::wait_if(!self.replica.has_earlier_edits()),
@@ -210,7 +213,7 @@ impl<O: Object> Visit<'_, O> {
             Need::Read(caller) => self.is_plainly_readable(&caller.token),
             Need::Session(caller, _) => self.plainly_covers(&caller.token),
             Need::Turn(turn) => turn <= self.slot.head.turn,
-            Need::Edit(..) | Need::WaitingEdit(_) => true,
+            Need::Edit(..) | Need::WaitingEdit(_) | Need::Progress => true,
             Need::Removal(caller, request) => {
                 !self.slot.object.takes_away(&request.edit)
                     || self.plainly_covers(&caller.token) && request.answered.is_none()
