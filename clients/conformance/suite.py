@@ -460,8 +460,10 @@ class Conformance(Apps, Outages, Rehearsals):
         # Some answer now comes while any new stream is on its way.
         gateway.script("far-pass…")
 
+        pauses = random.Random(1)
+
         def keep_adding():
-            while not is_over.wait(random.uniform(0, 0.2)):
+            while not is_over.wait(pauses.uniform(0, 0.2)):
                 answered.append(ann.start(call("add", "milk", 1)).result(PATIENCE)["answered_us"])
 
         with ThreadPoolExecutor(16) as threads:

@@ -3,6 +3,7 @@ import http.client, json, os, random, shutil, signal, subprocess, sys, tempfile,
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 import builds
+from seeded import fresh_bits
 
 REGIONS = ["west", "central", "north", "south", "east"]
 PORT = int(os.environ.get("PORT", 20000))
@@ -15,7 +16,7 @@ def need(holds, why):
 
 
 def new_id(ahead_s=0):
-    bits = int((time.time() + ahead_s) * 1000) << 80 | 7 << 76 | random.getrandbits(12) << 64 | 2 << 62 | random.getrandbits(62)
+    bits = int((time.time() + ahead_s) * 1000) << 80 | 7 << 76 | fresh_bits(12) << 64 | 2 << 62 | fresh_bits(62)
     return str(uuid.UUID(int=bits))
 
 

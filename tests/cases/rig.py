@@ -6,6 +6,7 @@ import asyncio, collections, http.client, json, multiprocessing, os, random, shu
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 import builds
+from seeded import TEST_SEED, fresh_bits
 
 REGIONS = ["west", "central", "north", "south", "east"]
 TRELLIS = builds.trellis()
@@ -23,7 +24,7 @@ def need(holds, why):
 
 
 def new_id():
-    bits = int(time.time() * 1000) << 80 | 7 << 76 | random.getrandbits(12) << 64 | 2 << 62 | random.getrandbits(62)
+    bits = int(time.time() * 1000) << 80 | 7 << 76 | fresh_bits(12) << 64 | 2 << 62 | fresh_bits(62)
     return str(uuid.UUID(int=bits))
 
 

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
-const SMALL: &str = "--scale 0.0001 --seed 1 --warm-up 1 --node-setting shards=32 --json";
+const SMALL: &str = "--scale 0.0001 --warm-up 1 --node-setting shards=32 --json";
 
 const CORES_PER_RUN: usize = 4;
 
@@ -25,6 +25,7 @@ fn run_with(flags: &[&str], scenario: &str, duration_s: u32, settings: &[&str]) 
     let mut command = Command::new(env!("CARGO_BIN_EXE_trellis"));
     command.arg("bench").arg(format!("{}/../../scenarios/{scenario}.toml", env!("CARGO_MANIFEST_DIR")));
     command.args(SMALL.split(' ')).args(flags).args(["--duration", &duration_s.to_string()]);
+    command.args(["--seed", &std::env::var("TEST_SEED").unwrap_or("1".into())]);
     command.args(["history_sample = 1.0"].iter().chain(settings).flat_map(|line| ["--set", line]));
     let folder = tempfile::tempdir().unwrap();
     command.arg("--dir").arg(folder.path().join("cluster"));
