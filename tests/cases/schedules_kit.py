@@ -133,10 +133,10 @@ class Schedule:
         self.trace, self.requests, self.calls, self.edits, self.of_bob, self.shown = [], {}, {}, [], 0, 0
         self.is_cut_off, self.bob_is_cut_off = self.draw.random() < 0.6, self.draw.random() < 0.3
         self.was_slow = self.is_watching = self.has_burst = self.has_list = self.has_claim = self.needs_majority = False
-        # The edits that the cut-off node has answered, and how many of those a claim has since taken to the majority.
+        # The answers to edits that may need the cut-off node, and how many of those a claim has since taken to the majority.
         self.stranded = self.rescued = 0
         steps = {self._edit: 8, self._prepare: 2, self._send: 3, self._repeat: 2, self._by_worker: 1, self._read: 3, self._claim: 3, self._watch: 1}
-        steps |= {self._bob_adds: 3, self._burst: 0.4, self._fail: 6, self._pass_all: 3}
+        steps |= {self._bob_adds: 3, self._burst: 0.4, self._fail: 6, self._go_dark: 3, self._pass_all: 3}
         # Each seed leaves some kinds of step out, so that the others meet more often.
         self.steps = {step: weight * self.draw.choice([0, 1, 1, 2]) for step, weight in steps.items()} | {self._edit: 5, self._advance: 22}
 
@@ -373,7 +373,8 @@ class Schedule:
         self._note(f"  {request} is told {fate if fate != 'pass' else 'its answer' if request.is_served else 'its error'}")
         if fate == "pass" and request.is_served and request.fields["verb"] != "join" and not request.fields.get("answered"):
             is_cut_off = request.fields["node"] == self.nodes[0].name
-            self.stranded += is_cut_off and request.fields["verb"] != "read"
+            # An edit's answer needs all that its token did, wherever it comes from.
+            self.stranded += (is_cut_off or self.stranded > 0) and request.fields["verb"] not in ("read", "claim")
             self.needs_majority |= not is_cut_off
 
     def _movable(self):
@@ -396,6 +397,20 @@ class Schedule:
         """After `unknown` the request may still arrive. A refusal means that it never does, and `unauthenticated` ends the call."""
         for request in self._one_of([it for it in self._movable() if not it.fate]):
             fate = "unknown" if request.is_forwarded else self.draw.choice(["unknown", "no_replica", "unauthenticated", "unauthenticated"])
-            self._reply(request, fate)
-            if not request.is_forwarded and (fate != "unknown" or self.draw.random() < 0.5):
-                del self.requests[request.number]
+            self._refuse(request, fate)
+
+    def _go_dark(self):
+        """One call ends in Unknown, or all that are under way fail, with their joins."""
+        is_of_all, doomed = self.draw.random() < 0.3, set()
+        waiting = [it for it in self._movable() if not it.fate and (is_of_all or it.fields.get("id"))]
+        for request in waiting if is_of_all else self._one_of(waiting):
+            doomed.add(request.fields.get("id"))
+            self._refuse(request, "unknown" if request.fields.get("id") or request.is_forwarded else "unauthenticated")
+        while self._hear(0.25 if waiting else 0):
+            for request in [it for it in self._movable() if it.fields.get("id") in doomed and not (it.fate or it.is_forwarded)]:
+                self._refuse(request, "unauthenticated")
+
+    def _refuse(self, request, fate):
+        self._reply(request, fate)
+        if not request.is_forwarded and (fate != "unknown" or self.draw.random() < 0.5):
+            del self.requests[request.number]

@@ -41,7 +41,8 @@ export class Client {
     if (urls.length === 0) throw new TypeError("name at least one node");
     const clock = new Clock();
     const toNode = (url: string) => new Node(url, options.fetch ?? fetch, Boolean(options.credential), clock, options.patienceMs ?? 100);
-    this.#cluster = new Cluster(urls.map(toNode), clock, new Credentials(options.credential ?? ""), options.deadlineMs ?? 15_000);
+    const deadlineMs = options.deadlineMs ?? 15_000;
+    this.#cluster = new Cluster(urls.map(toNode), clock, new Credentials(options.credential ?? "", deadlineMs), deadlineMs);
   }
 
   /** A fresh id, by the nodes' time once any has answered. Store one before a call that must outlast a crash. */

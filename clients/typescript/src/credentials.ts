@@ -21,7 +21,10 @@ export class Credentials {
   readonly #refresh?: () => Promise<string>;
   #refreshing?: Promise<void>;
 
-  constructor(source: Credential) {
+  constructor(
+    source: Credential,
+    readonly timeoutMs: number,
+  ) {
     if (typeof source === "string") this.current = oneLine(source);
     else this.#refresh = async () => oneLine(await source());
   }
@@ -30,18 +33,21 @@ export class Credentials {
     return this.#refresh !== undefined;
   }
 
-  /** Calls that were refused together share one new credential. */
+  /** Calls that were refused together share one new credential. Each waits for it until its own deadline. */
   async renew(refused: string, until: number): Promise<void> {
     if (!this.#refresh || this.current !== refused) return;
-    await (this.#refreshing ??= this.#take(this.#refresh(), until).finally(() => (this.#refreshing = undefined)));
+    const refreshing = (this.#refreshing ??= this.#take(this.#refresh()).finally(() => (this.#refreshing = undefined)));
+    await within(until - performance.now(), refreshing).catch((error: unknown) => {
+      throw new Failed("unauthenticated", `the function that gives the credential has failed (${error})`);
+    });
   }
 
-  async #take(fresh: Promise<string>, until: number): Promise<void> {
-    try {
-      if (!(await settlesWithin(until - performance.now(), fresh))) throw new Error("timed out");
-      this.current = await fresh;
-    } catch (error) {
-      throw new Failed("unauthenticated", `the function that gives the credential has failed (${error})`);
-    }
+  async #take(fresh: Promise<string>): Promise<void> {
+    this.current = await within(this.timeoutMs, fresh);
   }
+}
+
+async function within<T>(ms: number, promise: Promise<T>): Promise<T> {
+  if (!(await settlesWithin(ms, promise))) throw new Error("timed out");
+  return promise;
 }

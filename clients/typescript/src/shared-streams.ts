@@ -1,6 +1,7 @@
 // The streams of many lists, carried by as few requests to each node as hold their tokens.
 //
 // A request cannot be added to. So a list that opens a stream makes the requests anew, with the latest token of every other.
+// The oldest request that has yet to bring some list stays beside them, or on a slow link that list would never come.
 
 import { Failed } from "./errors.js";
 import type { Node, Terms } from "./node.js";
@@ -23,13 +24,15 @@ interface Share {
   stream: Stream;
   /** It has failed beside another token of its list, which may have been to blame. */
   isApart?: boolean;
+  /** Its present request has had no event for it. */
+  isAwaited?: boolean;
 }
 
 export class SharedStream {
   readonly #shares = new Set<Share>();
   #identity: Identity = { cluster: "", credential: "" };
   #gathering?: ReturnType<typeof setTimeout>;
-  #reading: AbortController[] = [];
+  #reading: { reading: AbortController; shares: readonly Share[] }[] = [];
   #keptUntil = 0;
 
   constructor(readonly node: Node) {}
@@ -49,16 +52,22 @@ export class SharedStream {
 
   #stopReading(): void {
     this.#keptUntil = 0;
-    for (const reading of this.#reading.splice(0)) reading.abort();
+    for (const { reading } of this.#reading.splice(0)) reading.abort();
   }
 
   #reopen(): void {
     this.#gathering = performance.now() < this.#keptUntil ? setTimeout(() => this.#reopen(), GATHER_MS) : undefined;
     if (this.#gathering !== undefined || this.#shares.size === 0) return;
+    const unfinished = this.#reading.findIndex(({ shares }) => shares.some((it) => it.isAwaited && this.#shares.has(it)));
+    const kept = unfinished < 0 ? [] : this.#reading.splice(unfinished, 1);
     this.#stopReading();
-    this.#keptUntil = performance.now() + ATTEMPT_MS;
+    this.#reading = kept;
+    const served = new Set(kept[0]?.shares);
     // The newest first, since their sessions may be holding answers back for them.
-    for (const shares of split([...this.#shares].reverse())) void this.#read(shares);
+    const anew = [...this.#shares].reverse().filter((share) => !served.has(share));
+    for (const share of anew) share.isAwaited = true;
+    if (anew.length > 0) this.#keptUntil = performance.now() + ATTEMPT_MS;
+    for (const shares of split(anew)) void this.#read(shares);
   }
 
   #noteServed(): void {
@@ -68,7 +77,7 @@ export class SharedStream {
   async #read(shares: Share[]): Promise<void> {
     const reading = new AbortController();
     const stop = reading.signal;
-    this.#reading.push(reading);
+    this.#reading.push({ reading, shares });
     while (shares.length > 0 && !stop.aborted) {
       await this.#readOneRequest(shares, stop).catch((failure: unknown) => {
         this.#noteServed();
@@ -97,7 +106,7 @@ export class SharedStream {
         continue;
       }
       for (const share of ofList) {
-        share.token = event.token;
+        [share.token, share.isAwaited] = [event.token, false];
         share.stream.tell(event);
       }
     }

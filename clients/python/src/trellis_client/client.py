@@ -42,7 +42,7 @@ class _Client:
             raise ValueError("name at least one node")
         tls, clock = ssl.create_default_context(cafile=ca_file) if ca_file else None, Clock()
         members = [Node(address, tls, bool(credential), clock, patience) for address in addresses]
-        self._cluster = Cluster(members, clock, Credentials(credential), deadline)
+        self._cluster = Cluster(members, clock, Credentials(credential, deadline), deadline)
 
     def new_id(self) -> str:
         """A fresh id, by the nodes' time once any has answered.

@@ -16,7 +16,8 @@ MAX_LENGTH = 32 << 10
 
 
 class Credentials:
-    def __init__(self, source: Credential | None) -> None:
+    def __init__(self, source: Credential | None, timeout: float = 15.0) -> None:
+        self._timeout = timeout
         self.current = _one_line(source) if isinstance(source, str) else ""
         self._refresh = source if callable(source) else None
         self._refreshing: asyncio.Task[None] | None = None
@@ -25,14 +26,14 @@ class Credentials:
         return self._refresh is not None
 
     async def renew(self, refused: str, until: float) -> None:
-        """Calls that were refused together share one new credential."""
+        """Calls that were refused together share one new credential. Each waits for it until its own deadline."""
         if self._refresh is None or self.current != refused:
             return
         task = self._refreshing
         if task is None or task.done() or task.get_loop() is not asyncio.get_running_loop():
-            task = self._refreshing = spawn(asyncio.wait_for(self._fetch(self._refresh), until - time.monotonic()))
+            task = self._refreshing = spawn(asyncio.wait_for(self._fetch(self._refresh), self._timeout))
         try:
-            await asyncio.shield(task)
+            await asyncio.wait_for(asyncio.shield(task), until - time.monotonic())
         except Exception as error:
             raise Failed("unauthenticated", f"the function that gives the credential has failed ({error!r})") from error
 

@@ -1,6 +1,7 @@
 """The streams of many lists, carried by as few requests to each node as hold their tokens.
 
 A request cannot be added to. So a list that opens a stream makes the requests anew, with the latest token of every other.
+The oldest request that has yet to bring some list stays beside them, or on a slow link that list would never come.
 """
 
 import asyncio
@@ -26,9 +27,11 @@ class Share(Stream):
     def __init__(self, stream: "SharedStream", name: str, token: str) -> None:
         super().__init__(stream.node, lambda: stream.leave(self))
         self.name, self.token = name, token
+        self.is_awaited = True
+        """Its present request has had no event for it."""
 
     def tell(self, event: Json) -> None:
-        self.token = event["token"]
+        self.token, self.is_awaited = event["token"], False
         super().tell(event)
 
     def request(self) -> Json:
@@ -41,7 +44,7 @@ class SharedStream:
         self._shares: dict[Share, None] = {}
         self._identity = Identity()
         self._gathering: asyncio.TimerHandle | None = None
-        self._reading: list[asyncio.Task[None]] = []
+        self._reading: dict[asyncio.Task[None], list[Share]] = {}
         self._kept_until = 0.0
 
     def join(self, name: str, token: str, identity: Identity) -> Share:
@@ -59,7 +62,7 @@ class SharedStream:
     def _stop_reading(self) -> None:
         self._kept_until = 0.0
         while self._reading:
-            self._reading.pop().cancel()
+            self._reading.popitem()[0].cancel()
 
     def _reopen_soon(self) -> None:
         self._gathering = asyncio.get_running_loop().call_later(GATHER_SECONDS, self._reopen)
@@ -67,10 +70,16 @@ class SharedStream:
     def _reopen(self) -> None:
         if time.monotonic() < self._kept_until:
             return self._reopen_soon()
+        unfinished = (task for task, shares in self._reading.items() if any(it.is_awaited and it in self._shares for it in shares))
+        kept = {task: self._reading.pop(task)} if (task := next(unfinished, None)) else {}
         self._stop_reading()
+        served = {share for shares in kept.values() for share in shares}
         # The newest first, since their sessions may be holding answers back for them.
-        self._gathering, self._reading = None, [spawn(self._read(shares)) for shares in _split(list(reversed(self._shares)))]
-        self._kept_until = time.monotonic() + ATTEMPT_SECONDS if self._reading else 0.0
+        anew = [share for share in reversed(self._shares) if share not in served]
+        for share in anew:
+            share.is_awaited = True
+        self._gathering, self._reading = None, kept | {spawn(self._read(shares)): shares for shares in _split(anew)}
+        self._kept_until = time.monotonic() + ATTEMPT_SECONDS if anew else 0.0
 
     def _note_served(self) -> None:
         self._kept_until = min(self._kept_until, time.monotonic() + KEEP_SECONDS_PER_LIST * len(self._shares))
