@@ -9,6 +9,7 @@ Each says what is left, and whether a fix for that has been tried.
 
 - [A session that has read its own unanswered copy stays stranded](own-unanswered-copy-strands-a-session.md)
 - [One session's failover closed a list at the majority](failover-closed-a-list.md)
+- [A counter was disputed by any repeat of an id that a node had made, and then counted it twice](counter-forgot-the-ids-of-nodes.md)
 - [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [An old node ignores `expect` and `exact` over plain gRPC](old-node-ignores-expect.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
@@ -91,6 +92,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [`sync: all` was refused with no fault, on a hot list](outdated-run-was-not-asked-again.md)
 - [A claim took a replaced node's word for its region](claim-heard-a-replaced-node.md)
 - [A session was called lost though an unknown heir had its edit](session-lost-by-an-outdated-map.md)
+- [A resent add was summed before the removal that had seen it was resent](resent-add-was-summed-first.md)
 - [A repeat at a replica that was left out took the edit that had replaced it](repeat-at-an-absent-replica-was-not-void.md)
 - [The repeat of a put brought back the text that it had hidden](repeat-of-a-put-changed-the-field.md)
 - [Hidden puts filled a list that showed 4 KiB](hidden-puts-filled-a-list.md)

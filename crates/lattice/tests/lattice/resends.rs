@@ -185,7 +185,25 @@ fn a_collected_edit_takes_its_resent_add_though_a_collection_passes_the_lost_one
     }
 }
 
-/// A sum cannot give the add back.
+#[test]
+fn a_resent_add_is_not_summed_before_the_edit_that_has_seen_it_is_resent() {
+    for (taker, milk) in TAKERS {
+        for is_passed in [false, true] {
+            let mut rescue = Rescue::new(&[taker], Kept::Whole);
+            rescue.west.is_of_format_7 = true;
+            let passed = if is_passed { rescue.lost.have.clone() } else { Seen::NONE };
+            rescue.collect(256, passed.clone());
+            rescue.west.submit(&rescue.add, &Token::default()).unwrap();
+            (50..54)
+                .for_each(|serial| _ = send(&mut rescue.west, &change(serial, 100), &mut Token::default()));
+            (0..4).for_each(|_| rescue.collect(0, passed.clone()));
+            assert_eq!(rescue.resend(), Ok(true), "{taker:?}");
+            assert_eq!(rescue.milk_and_tea(), (400 + milk, 0), "{taker:?}");
+        }
+    }
+}
+
+/// Before format 7. A sum cannot give the add back.
 #[test]
 fn a_collected_edit_is_not_acknowledged_if_its_resent_add_is_summed_first() {
     for (taker, _) in TAKERS {

@@ -232,7 +232,16 @@ fn an_unverified_disk_takes_a_writers_old_id_which_counts_once() {
 
 /// The counter has taken 10, and an addition of 1 that the old disk has again.
 fn counter_with_a_late_copy(first: &EditRequest, days: u32) -> Replica {
-    let [mut counter, mut old] = [1, 2].map(|origin| Replica::new(counter::KIND, origin));
+    counter_with_a_late_copy_in(false, first, days)
+}
+
+fn counter_with_a_late_copy_in(is_of_format_7: bool, first: &EditRequest, days: u32) -> Replica {
+    let new = |origin| Replica {
+        is_of_format_6: is_of_format_7,
+        is_of_format_7,
+        ..Replica::new(counter::KIND, origin)
+    };
+    let [mut counter, mut old] = [1, 2].map(new);
     let first = EditRequest { edit: counter::Edit::Add(1).encode(), ..first.clone() };
     let repeat = EditRequest { is_first_copy: false, ..first.clone() };
     assert_eq!([send(&mut counter, &first), send(&mut old, &repeat)], [Ok(true); 2]);
@@ -247,6 +256,22 @@ fn counter_with_a_late_copy(first: &EditRequest, days: u32) -> Replica {
 #[test]
 fn a_counters_add_counts_once_though_a_returning_disk_has_its_repeat() {
     let mut counter = counter_with_a_late_copy(&add(5, None), 30);
+    assert_eq!((counter.object.disputed_item(), counter.shown().quantity("milk")), (None, 11));
+}
+
+#[test]
+fn from_format_7_so_does_one_whose_id_a_node_made() {
+    let of_a_node = EditRequest { id: Some(id(5, 0).made_by_a_node()), is_first_copy: true, ..add(0, None) };
+    let mut counter = counter_with_a_late_copy_in(true, &of_a_node, 30);
+    assert_eq!((counter.object.disputed_item(), counter.shown().quantity("milk")), (None, 11));
+}
+
+#[test]
+#[should_panic(expected = "left: (None, 12)")]
+fn known_issue_adding_0_counts_no_repeat_of_a_forgotten_id() {
+    let mut counter = counter_with_a_late_copy_in(true, &add(5, None), 40);
+    assert!(counter.object.disputed_item().is_some());
+    counter.try_plain(&counter::Edit::Add(0).encode()).unwrap();
     assert_eq!((counter.object.disputed_item(), counter.shown().quantity("milk")), (None, 11));
 }
 
