@@ -134,6 +134,7 @@ These twelve, in this order, explain most of the design.
 | [lean-door](lean-door.md) | What a single call over HTTP or gRPC costs, and door threads that follow the load |
 | [requests-in-place](requests-in-place.md) | Reading a pipeline's requests in place, opening tokens on the worker, and sending answers without a copy |
 | [leases](leases.md) | Ending all that is open under a credential, on every route |
+| [long-steps](long-steps.md) | Keeping a list's digest, and charging the steps that walk over a list |
 | [narrow-credentials](narrow-credentials.md) | A signing key that mints no admin, mistakes that fail closed, and keeping web pages from an open node |
 | [on-call](on-call.md) | Probes that are true in every state, draining for balancers, a log that holds nothing up, and identity providers |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Why tests on real processes failed now and then: mostly random timers and two bugs of twins, and seldom load |

@@ -609,6 +609,13 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A withdrawn credential's idle pipelines kept its household out](ended-credential-kept-its-household-out.md)
 - [A mistake in the withdrawals file put a key in the log](mistaken-withdrawal-logged-the-secret.md)
 - [A withdrawal by the manual withdrew nothing](fingerprint-of-a-header.md)
+- [Checkouts with a stale `expect` stalled every replica, and again after a restart](stale-expect-stalled-every-replica.md)
+- [One household's long claims took every node far past its budget](long-claims-were-in-no-account.md)
+- [`copies: 2` used up the household's allowance in the second region](second-copy-wrote-the-whole-list.md)
+- [Edits that awaited their second copy crowded out other edits and reads](awaited-copies-crowded-out-edits.md)
+- [Refused batches took a hundred times their size](empty-entries-took-a-hundred-times-their-size.md)
+- [One burst of listings failed everybody's listing and feed](burst-of-listings-filled-the-scan-queue.md)
+- [`"expect": null` bought without a condition](expect-null-dropped-the-condition.md)
 - [A call that timed out behind the outbox left no trace in its session](waiting-call-left-no-trace.md)
 - [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
 - [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)

@@ -34,7 +34,7 @@ reasons! {
     ListShare "list_share" "this list gets more requests than its share of a busy node",
     ListWaiters "list_waiters" "this list has too many requests under way",
     ListMemory "list_memory" "this list would take more than its share of this node's memory",
-    ListWork "list_work" "this list's edits take more than its share of this node's time",
+    ListWork "list_work" "this list's edits or checkouts take more than its share of this node's time",
     HouseholdShare "household_share" "this household sends more requests than its share of a busy node",
     HouseholdWork "household_work" "this household has used up its allowance of work on this node",
     HouseholdLoads "household_loads" "this household asks for too many new or cold lists at once",

@@ -24,16 +24,16 @@ mod token;
 mod version;
 mod wire;
 
-pub use any::{
-    AnyObject, ends_a_round, is_erasure, is_timed, items_left_by, items_told_by, round_of_receipt,
-};
+pub use any::{AnyObject, is_erasure, is_timed, items_left_by, items_told_by, round_of_receipt};
 pub use deadlines::Deadlines;
 pub use items::{
     Spill, Spilled, as_a_possible_repeat, changes_of_delta, earliest_id_of_change, earliest_id_of_delta,
     id_of_change, seen_of_delta, shadow_of_change,
 };
 pub use key::Key;
-pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Prevailing, Rejected, Submission};
+pub use object::{
+    Accepted, Cut, Garbage, Malformed, Object, Point, Prevailing, Queued, Rejected, Submission,
+};
 pub use prefetch::{Purpose, prefetch, prefetch_room};
 pub use request::{EditId, EditRequest, RequestId, Writer};
 pub use spans::Span;

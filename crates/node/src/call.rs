@@ -123,6 +123,7 @@ impl Call {
     pub fn next_action(&self) -> Action {
         match self.action {
             Action::Order { id, .. } if self.lost == Some(Lost::LookingUp) => Action::Outcome { id },
+            _ if self.proves_copy() => Action::Cover,
             _ => self.action.clone(),
         }
     }
@@ -137,6 +138,12 @@ impl Call {
 
     pub fn shows_object(&self) -> bool {
         matches!(self.action, Action::Read | Action::OrderedRead | Action::Order { brief: false, .. })
+            && !self.proves_copy()
+    }
+
+    /// Whether it is the read by which another region learns that an edit has its second copy.
+    pub fn proves_copy(&self) -> bool {
+        matches!(self.action, Action::Read) && self.parts == 0
     }
 
     pub fn asks_for_receipt(&self) -> bool {
@@ -159,6 +166,7 @@ impl Call {
             Action::Edit(EditRequest { id, .. }) => id,
             Action::Order { id, .. } | Action::Outcome { id } => Some(id),
             Action::Read
+            | Action::Cover
             | Action::OrderedRead
             | Action::Names(_)
             | Action::Feed(_)

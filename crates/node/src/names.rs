@@ -9,13 +9,14 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use prost::Message;
-use tokio::time::Instant;
-use trellis_api::{Error, Names, NamesRequest};
+use tokio::time::{Instant, timeout};
+use trellis_api::{Error, Names, NamesRequest, Overload};
 use trellis_lattice::list::{KIND, MAX_NAME};
 use trellis_lattice::{Key, Token};
 use trellis_replica::{Action, NamesFrom, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::admission::Account;
 use crate::call::Call;
 use crate::door;
 use crate::errors::{self, invalid};
@@ -26,6 +27,7 @@ pub const ANSWER_FIELD: u8 = 14;
 /// A page ends with the shard that brings it to so many names, or once it has taken so long.
 const ENOUGH_NAMES: usize = 1000;
 const ENOUGH_TIME: Duration = Duration::from_millis(250);
+const MAX_WAIT_FOR_TURN: Duration = Duration::from_secs(3);
 const MAX_SHARDS_AT_ONCE: u32 = 16;
 
 pub async fn page(caller: &Caller, NamesRequest { prefix, after }: NamesRequest) -> Result<Names, Error> {
@@ -34,7 +36,9 @@ pub async fn page(caller: &Caller, NamesRequest { prefix, after }: NamesRequest)
         return Err(caller.door().refuse(invalid(why)));
     }
     let shards = caller.node.map.borrow().shards.len() as u32;
-    let listing = Listing { caller, prefixes: caller.narrow(&prefix), shards };
+    let turn = timeout(MAX_WAIT_FOR_TURN, caller.account.for_page()).await;
+    let account = turn.map_err(|_| caller.door().refuse(Overload::HouseholdLoads.into()))?;
+    let listing = Listing { caller, account, prefixes: caller.narrow(&prefix), shards };
     let (mut part, mut from) = listing.start(&after).map_err(|error| caller.door().refuse(error))?;
     let (began, first, parts) = (Instant::now(), part, listing.parts());
     let (mut names, mut at_once) = (Vec::new(), 1);
@@ -64,6 +68,7 @@ pub async fn page(caller: &Caller, NamesRequest { prefix, after }: NamesRequest)
 
 struct Listing<'a> {
     caller: &'a Caller,
+    account: Account,
     prefixes: Vec<&'a str>,
     shards: u32,
 }
@@ -79,7 +84,7 @@ impl Listing<'_> {
             Action::Names(NamesFrom { shard: ShardId(part % self.shards), key: Key::new(KIND, from) });
         let door = self.caller.door();
         let call = door.admit(Ok(Call::new(prefix, Token::default(), action)))?;
-        let answer = door::until(self.caller.deadline, door.submit(call, &self.caller.account)).await?;
+        let answer = door::until(self.caller.deadline, door.submit(call, &self.account)).await?;
         answer.and_then(|it| Names::decode(it.message()).ok()).ok_or_else(errors::unknown)
     }
 

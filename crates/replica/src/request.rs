@@ -66,6 +66,9 @@ pub enum Action {
     },
     /// Since format 5. As `Feed`, for a page that began so long ago. It need not have receipts that were decided since.
     FeedSince(Box<crate::FeedFrom>, std::time::Duration),
+    /// As `Read`, but its view and token are empty: it only proves that all that the session covers is on this disk.
+    /// No frame has it. Between nodes it is a `Read` whose asker needs no list.
+    Cover,
 }
 
 impl Action {

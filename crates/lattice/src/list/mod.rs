@@ -3,6 +3,7 @@
 //! The claims and the round change only in a step, so they are the same at both points.
 //! No edit touches a claim, which is why no late edit can make a second winner.
 
+mod digest;
 mod edit;
 mod operation;
 mod restore;
@@ -11,6 +12,7 @@ mod view;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
+use digest::KeptDigest;
 pub use edit::Edit;
 use operation::tag;
 pub use operation::{ItemsDigest, Names, Operation, Outcome, Quantities, Verdict};
@@ -26,7 +28,7 @@ pub use crate::items::{
 };
 use crate::table::{self, Rows, Stamp, Table};
 use crate::wire::{Put, Reader, is_text};
-use crate::{Deadlines, Malformed, Point, Seen};
+use crate::{Deadlines, Malformed, Point, Queued, Seen};
 
 /// The first letter of a list's key.
 pub const KIND: char = 'l';
@@ -53,6 +55,7 @@ pub struct Round {
     /// Of the step that is being taken. It is not stored.
     unix_micros: u64,
     round: u64,
+    digest: KeptDigest,
 }
 
 impl Round {
@@ -134,13 +137,6 @@ impl Round {
             self.deadlines.set(item.as_bytes(), self.deadline_after(for_s));
         }
         self.start_outcome(tag::KEPT, outcome);
-    }
-
-    /// Of the items that a receipt would have now.
-    fn digest(&self, items: &items::Items) -> Result<ItemsDigest, Malformed> {
-        let mut view = Vec::new();
-        self.view(items, Point::Agreed, &mut view);
-        Ok(ItemsDigest::of(View::decode(&view)?.items()))
     }
 
     fn checkout(&mut self, items: &mut items::Items, shopper: &str, round: u64, outcome: &mut Vec<u8>) {
@@ -269,7 +265,7 @@ impl Ordered for Round {
                 self.keep(names, shopper.as_bytes(), for_s, outcome)
             }
             Operation::CheckoutExpecting { round, items: expected, .. }
-                if round == self.round && self.digest(items)? != expected =>
+                if round == self.round && self.digest.get(items)? != expected =>
             {
                 self.start_outcome(tag::CHANGED, outcome)
             }
@@ -282,6 +278,27 @@ impl Ordered for Round {
             }
         }
         Ok(())
+    }
+
+    fn bytes_walked_by(&self, items: &items::Items, operation: &[u8], queued: Queued) -> usize {
+        let may_be_in = |round| round == self.round || round > self.round && queued == Queued::BehindOthers;
+        match Operation::decode(operation) {
+            Ok(Operation::CheckoutExpecting { round, items: expected, .. }) if may_be_in(round) => {
+                let kept = self.digest.peek(items).filter(|_| items.unagreed_edits() == 0);
+                // It is written, and then hashed.
+                let digest_bytes = 2 * items.view_bytes();
+                let will_fail = round == self.round && kept.is_some_and(|it| it != expected);
+                if will_fail { 0 } else { items.heap_bytes() + digest_bytes }
+            }
+            Ok(Operation::Checkout { round, .. }) if may_be_in(round) => items.heap_bytes(),
+            // It hashes every name and text, and rewrites every row.
+            Ok(Operation::Erase) => 8 * items.heap_bytes(),
+            _ => 0,
+        }
+    }
+
+    fn note_rewritten_items(&mut self) {
+        self.digest = KeptDigest::default();
     }
 
     fn restore_step(

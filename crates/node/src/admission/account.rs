@@ -1,9 +1,10 @@
 //! Who pays: a household, and within it one connection or pipeline.
 
 use std::hash::Hash;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trellis_api::Overload;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,6 +26,9 @@ const WORK_OVER_POLLS: u64 = 4;
 const MAX_PAUSE_FOR_REFUSALS: Duration = Duration::from_millis(250);
 /// Within the places that a worker has for their reads. A credential for all lists gets 100,000 of them.
 const MAX_WATCHES: usize = 114_286;
+/// Pages of the listing that are made at once, for a household or a connection. What one reads is known only afterwards.
+const MAX_PAGES: usize = 2;
+const MAX_PAGES_FOR_ALL_LISTS: usize = 8;
 /// What one pipeline may hold, whatever is free.
 const MAX_STREAM_BYTES: usize = 64 << 20;
 /// The same for a connection that has shown no credential.
@@ -92,6 +96,7 @@ pub(super) struct Household {
     connections: Level,
     watches: Level,
     waiting: Level,
+    pages: Arc<Semaphore>,
     allowance: Option<Allowance>,
 }
 
@@ -132,7 +137,9 @@ impl Household {
             _ => Share::FIFTH,
         };
         let (bytes, connections, watches, waiting) = Default::default();
-        Arc::new(Self { id, pools, share, bytes, connections, watches, waiting, allowance })
+        let pages =
+            Semaphore::new(if allowance.is_some() { MAX_PAGES } else { MAX_PAGES_FOR_ALL_LISTS }).into();
+        Arc::new(Self { id, pools, share, bytes, connections, watches, waiting, pages, allowance })
     }
 
     /// Whether a new one in its place would be just the same.
@@ -204,6 +211,9 @@ struct Ledger {
     max_bytes: usize,
     /// Whether a pause of the household's sockets slows what is charged here.
     is_paced: bool,
+    pages: OnceLock<Arc<Semaphore>>,
+    /// If it is the account of one page.
+    page_turns: OnceLock<Box<[OwnedSemaphorePermit; 2]>>,
 }
 
 impl Account {
@@ -213,8 +223,8 @@ impl Account {
     }
 
     fn open(household: Arc<Household>, max_bytes: usize, is_paced: bool) -> Self {
-        let (bytes, waiting) = Default::default();
-        Self(Arc::new(Ledger { household, bytes, waiting, max_bytes, is_paced }))
+        let (bytes, waiting, pages, page_turns) = Default::default();
+        Self(Arc::new(Ledger { household, bytes, waiting, max_bytes, is_paced, pages, page_turns }))
     }
 
     /// For requests that come over a gateway's connection, or from another node. A pause would not slow them, so a debt
@@ -234,6 +244,19 @@ impl Account {
             return self.clone();
         }
         Self::open(self.0.household.clone(), MAX_STREAM_BYTES, self.0.is_paced)
+    }
+
+    /// Waits for a turn to make a page of the listing, and gives that page's account. The turn lasts while that is in
+    /// use, so a client that hangs up gets no other until the workers have answered.
+    pub async fn for_page(&self) -> Self {
+        let turn = async |of: &Arc<Semaphore>| of.clone().acquire_owned().await.expect("it is never closed");
+        let own = turn(self.0.pages.get_or_init(|| Semaphore::new(MAX_PAGES).into())).await;
+        let (turns, page) = (
+            [own, turn(&self.0.household.pages).await],
+            Self::open(self.0.household.clone(), self.0.max_bytes, self.0.is_paced),
+        );
+        page.0.page_turns.get_or_init(|| turns.into());
+        page
     }
 
     pub fn household(&self) -> HouseholdId {

@@ -46,14 +46,16 @@ pub const FEED_OF_SHARD: u64 = 10;
 
 pub fn of_call(call: &Call) -> u64 {
     match &call.action {
-        Action::Read => 5,
+        Action::Read | Action::Cover => 5,
         // Every replica applies each part, stores each byte, and looks for each id, which each part names anew.
         Action::Edit(request) => {
             let (parts, after) = (u64::from(call.parts), request.after.len() as u64);
             70 + 10 * parts + request.edit.len() as u64 / 32 + (3 + parts) * after
         }
         Action::Order { .. } if call.lost.is_some() => LOOKUP,
-        Action::Order { .. } | Action::OrderedRead => 80,
+        // Every replica logs each byte. One that walks over a long list is charged again once that list is in memory.
+        Action::Order { operation, .. } => 80 + operation.len() as u64 / 32,
+        Action::OrderedRead => 80,
         Action::Outcome { .. } => LOOKUP,
         // A seek in the store. What it then reads is charged afterwards.
         Action::Names(_) => 150,
@@ -64,7 +66,7 @@ pub fn of_call(call: &Call) -> u64 {
 /// The most that it adds to its list. Even a lookup or an ordered read leaves a new list on the disk.
 pub fn stored_bytes(call: &Call) -> Option<usize> {
     match &call.action {
-        Action::Read | Action::Names(_) | Action::Feed(_) | Action::FeedSince(..) => None,
+        Action::Read | Action::Cover | Action::Names(_) | Action::Feed(_) | Action::FeedSince(..) => None,
         Action::Edit(request) => {
             let row = STORED_ROW_BYTES + STORED_NAME_BYTES * request.after.len();
             Some(row * usize::from(call.parts) + request.edit.len())

@@ -9,6 +9,7 @@
 //! | Any of those, under a credential that has ended | its household, for 10 s more (`leases`) | its calls end |
 //! | Time for reading sockets | a household; each stranger, and all together (`bucket`, `strangers`) | its sockets wait |
 //! | Workers' time, disk reads and new lists | a household (`cost`, `loads`) | requests are refused |
+//! | Scans of the store for listings | a household, and a connection (`account`) | its pages wait, and are then refused |
 //! | A worker's pauses to copy long lists | a household (`cost`) | reads of such lists are refused |
 //! | The process's memory as a whole | whoever sends many long edits (`headroom`) | those are refused |
 //! | The disk | a household (`growth`) | requests that may add to it are refused |

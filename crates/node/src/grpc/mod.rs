@@ -40,35 +40,35 @@ use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
 use crate::watch::Watch;
 use crate::worker::uptime;
-use crate::{door, errors};
+use crate::{decoding, door, errors};
 
 type Decode<T> = fn(&[u8]) -> Result<T, Error>;
 
 /// How to read the request of a method that takes one call and gives one answer.
 fn single(path: &str) -> Option<Decode<Call>> {
     Some(match path.strip_prefix("/trellis.v1.")? {
-        "Lists/Add" => |bytes| door::decode(bytes).map(Call::Add),
-        "Lists/Change" => |bytes| door::decode(bytes).map(Call::Change),
-        "Lists/Set" => |bytes| door::decode(bytes).map(Call::Set),
-        "Lists/Remove" => |bytes| door::decode(bytes).map(Call::Remove),
-        "Lists/Put" => |bytes| door::decode(bytes).map(Call::Put),
-        "Lists/Unset" => |bytes| door::decode(bytes).map(Call::Unset),
-        "Lists/Batch" => |bytes| door::decode(bytes).map(Call::Batch),
-        "Lists/Claim" => |bytes| door::decode(bytes).map(Call::Claim),
-        "Lists/Keep" => |bytes| door::decode(bytes).map(Call::Keep),
-        "Lists/Release" => |bytes| door::decode(bytes).map(Call::Release),
-        "Lists/Checkout" => |bytes| door::decode(bytes).map(Call::Checkout),
-        "Lists/Erase" => |bytes| door::decode(bytes).map(Call::Erase),
-        "Lists/Read" => |bytes| door::decode(bytes).map(Call::Read),
-        "Lists/GetOutcome" => |bytes| door::decode(bytes).map(Call::Outcome),
-        "Lists/GetReceipt" => |bytes| door::decode(bytes).map(Call::Receipt),
-        "Lists/Join" => |bytes| door::decode(bytes).map(Call::Join),
-        "Counters/Add" => |bytes| door::decode(bytes).map(Call::CounterAdd),
-        "Counters/Take" => |bytes| door::decode(bytes).map(Call::CounterTake),
-        "Counters/Reset" => |bytes| door::decode(bytes).map(Call::CounterReset),
-        "Counters/Read" => |bytes| door::decode(bytes).map(Call::CounterRead),
-        "Counters/GetOutcome" => |bytes| door::decode(bytes).map(Call::CounterOutcome),
-        "Counters/Join" => |bytes| door::decode(bytes).map(Call::CounterJoin),
+        "Lists/Add" => |bytes| decoding::call(bytes).map(Call::Add),
+        "Lists/Change" => |bytes| decoding::call(bytes).map(Call::Change),
+        "Lists/Set" => |bytes| decoding::call(bytes).map(Call::Set),
+        "Lists/Remove" => |bytes| decoding::call(bytes).map(Call::Remove),
+        "Lists/Put" => |bytes| decoding::call(bytes).map(Call::Put),
+        "Lists/Unset" => |bytes| decoding::call(bytes).map(Call::Unset),
+        "Lists/Batch" => |bytes| decoding::call(bytes).map(Call::Batch),
+        "Lists/Claim" => |bytes| decoding::call(bytes).map(Call::Claim),
+        "Lists/Keep" => |bytes| decoding::call(bytes).map(Call::Keep),
+        "Lists/Release" => |bytes| decoding::call(bytes).map(Call::Release),
+        "Lists/Checkout" => |bytes| decoding::call(bytes).map(Call::Checkout),
+        "Lists/Erase" => |bytes| decoding::call(bytes).map(Call::Erase),
+        "Lists/Read" => |bytes| decoding::call(bytes).map(Call::Read),
+        "Lists/GetOutcome" => |bytes| decoding::call(bytes).map(Call::Outcome),
+        "Lists/GetReceipt" => |bytes| decoding::call(bytes).map(Call::Receipt),
+        "Lists/Join" => |bytes| decoding::call(bytes).map(Call::Join),
+        "Counters/Add" => |bytes| decoding::call(bytes).map(Call::CounterAdd),
+        "Counters/Take" => |bytes| decoding::call(bytes).map(Call::CounterTake),
+        "Counters/Reset" => |bytes| decoding::call(bytes).map(Call::CounterReset),
+        "Counters/Read" => |bytes| decoding::call(bytes).map(Call::CounterRead),
+        "Counters/GetOutcome" => |bytes| decoding::call(bytes).map(Call::CounterOutcome),
+        "Counters/Join" => |bytes| decoding::call(bytes).map(Call::CounterJoin),
         _ => return None,
     })
 }
@@ -200,12 +200,12 @@ pub fn answer(answer: Result<impl Message, Error>) -> Response {
 }
 
 async fn list_names(caller: Caller, body: Body) -> Response {
-    let page = async { crate::names::page(&caller, receive(&caller, body, door::decode).await?).await };
+    let page = async { crate::names::page(&caller, receive(&caller, body, decoding::call).await?).await };
     respond_once(page.await.map(|page| Part::charged(page.encode_to_vec(), &caller.account)))
 }
 
 async fn get_receipts(caller: Caller, body: Body) -> Response {
-    let page = async { crate::feed::page(&caller, receive(&caller, body, door::decode).await?).await };
+    let page = async { crate::feed::page(&caller, receive(&caller, body, decoding::call).await?).await };
     respond_once(page.await.map(|(page, _charged)| Part::charged(page.encode_to_vec(), &caller.account)))
 }
 
@@ -220,7 +220,7 @@ async fn watch_many(caller: Caller, body: Body) -> Response {
         #[prost(message, optional, tag = "3")]
         error: Option<Error>,
     }
-    let asked = receive::<trellis_api::WatchManyRequest>(&caller, body, door::decode).await;
+    let asked = receive::<trellis_api::WatchManyRequest>(&caller, body, decoding::call).await;
     let message = |news: Option<(Arc<str>, Result<door::Rendered, Error>)>| {
         let watched = news.map(|(name, news)| Watched {
             name: name.to_string(),
@@ -237,7 +237,7 @@ async fn watch_many(caller: Caller, body: Body) -> Response {
 }
 
 async fn watch(caller: Caller, body: Body) -> Response {
-    let open = async { Watch::open(caller.clone(), receive(&caller, body, door::decode).await?).await };
+    let open = async { Watch::open(caller.clone(), receive(&caller, body, decoding::call).await?).await };
     let next = |watch: Option<Watch>| async {
         let mut watch = watch?;
         let shown = watch.next().await.map(|shown| vec![shown.into_message()]);

@@ -98,6 +98,11 @@ impl Http {
         }
         self.finish(arrival, echo, || async {
             match caller.while_good(self.others.clone().oneshot(request)).await {
+                // The library's own words are plain text.
+                Ok(Ok(response)) if response.status() == StatusCode::PAYLOAD_TOO_LARGE => Failure(
+                    Error::new(ErrorCode::TooLarge, "the request is too long for this path; send less"),
+                )
+                .into_response(),
                 Ok(Ok(response)) => response.map(|body| caller.guard_answer(body)),
                 Err(error) => Failure(error).into_response(),
             }

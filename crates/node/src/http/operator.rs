@@ -118,6 +118,14 @@ async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus
         errors::invalid(format!("the body is missing or wrong ({error}); use `trellis accept-loss`"))
     })?;
     let voided = Arc::new(BTreeSet::from_iter(loss.iter().flat_map(|it| it.shards.iter().copied())));
+    let shards = node.map.borrow().shards.len();
+    if let Some(shard) = voided.last().filter(|it| it.0 as usize >= shards) {
+        return Err(errors::invalid(format!(
+            "this cluster has no shard {}; use `trellis accept-loss`",
+            shard.0
+        ))
+        .into());
+    }
     if let Some(loss) = loss {
         let (is_notice, shared) = (loss.shards.is_empty(), node.clone());
         let noted = tokio::task::spawn_blocking(move || crate::membership::note_loss(&shared, loss));

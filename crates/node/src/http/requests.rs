@@ -2,10 +2,8 @@
 //!
 //! Only their shape is judged here. What the values may be is the same for both, in `call`.
 
-use std::collections::BTreeMap;
-
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use trellis_api::request::Call;
 use trellis_api::{
@@ -49,15 +47,33 @@ struct Tokens {
     token: String,
 }
 
+/// A `null` that stands for a failed read must not buy without a condition. A repeated name is kept, to be refused.
+fn expected<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Expected>, D::Error> {
+    struct Items;
+    impl<'de> Visitor<'de> for Items {
+        type Value = Vec<Item>;
+
+        fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+            out.write_str("the list's `items` as `expect`, or no `expect` at all")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Vec<Item>, A::Error> {
+            let entries = std::iter::from_fn(|| map.next_entry().transpose());
+            entries.map(|entry| entry.map(|(name, quantity)| Item { name, quantity })).collect()
+        }
+    }
+    from.deserialize_map(Items).map(|items| Some(Expected { items }))
+}
+
 /// Reads a body with an optional `id` and `token`, the given fields and no others, into local variables.
 macro_rules! read_body {
-    ($body:expr => $id:ident, $token:ident, $($field:ident: $type:ty),*) => {
+    ($body:expr => $id:ident, $token:ident, $($(#[$how:meta])? $field:ident: $type:ty),*) => {
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
         struct Body {
             $id: Option<String>,
             $token: Option<String>,
-            $($field: $type),*
+            $($(#[$how])? $field: $type),*
         }
         let Body { $id, $token, $($field),* } = parse($body)?;
         let ($id, $token) = ($id.unwrap_or_default(), $token.unwrap_or_default());
@@ -129,11 +145,10 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
         }
         "checkout" => {
             read_body!(
-                body => id, token, shopper: String, round: u64, expect: Option<BTreeMap<String, i64>>,
+                body => id, token, shopper: String, round: u64,
+                #[serde(default, deserialize_with = "expected")] expect: Option<Expected>,
                 sync: Option<Sync>, brief: Option<bool>
             );
-            let item = |(name, quantity)| Item { name, quantity };
-            let expect = expect.map(|items| Expected { items: items.into_iter().map(item).collect() });
             let (sync, brief) = manner(sync, brief);
             Call::Checkout(CheckoutRequest { list, id, token, round, shopper, sync, brief, expect })
         }
@@ -255,5 +270,18 @@ mod tests {
             complaint("claim", r#"{"item": "a", "shopper": "b", "sync": "most"}"#).contains("`reachable`")
         );
         assert!(complaint("remove", r#"[null, null, "milk"]"#).contains("JSON object"));
+    }
+
+    #[test]
+    fn a_mistake_in_expect_drops_no_condition() {
+        let checkout = |expect: &str| {
+            let body = format!(r#"{{"shopper": "ann", "round": 0{expect}}}"#);
+            let Call::Checkout(it) = request("home".into(), "checkout", body.as_bytes()).ok()? else {
+                panic!()
+            };
+            Some(it.expect.map(|it| it.items.len()))
+        };
+        let given = ["", r#","expect": null"#, r#","expect": {}"#, r#","expect": {"milk": 1, "milk": 2}"#];
+        assert_eq!(given.map(checkout), [Some(None), None, Some(Some(0)), Some(Some(2))]);
     }
 }

@@ -11,6 +11,7 @@ use trellis_mesh::{Health, Lane, Link, NodeId};
 use trellis_replica::{Refusal, Ticket};
 
 use super::Worker;
+use super::copies::SecondCopy;
 use super::tickets::{Holder, Pending};
 use crate::admission::cost;
 use crate::call::Call;
@@ -43,7 +44,8 @@ impl Worker {
             return self.fail(&pending, &errors::refused(Refusal::NotHere));
         };
         self.passed_on += 1;
-        self.send_call(node, pending, None);
+        let instead = self.prepare_to_pass_on(&mut pending);
+        self.send_call(node, pending, instead.as_ref());
     }
 
     /// Sends the request's own call, or another `instead`.
@@ -143,15 +145,18 @@ impl Worker {
         let mut responses = &frame[..];
         while let Some((ticket, answer)) = render::take_response(&mut responses) {
             let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
-            self.charge_work(&pending, cost::of_answer(answer.len()));
             if pending.awaits_copy() {
                 self.take_answer_of_copy(pending, answer);
                 continue;
             }
+            self.charge_work(&pending, cost::of_answer(answer.len()));
             if self.refuse_if_unread(&pending, answer.len()) {
                 continue;
             }
-            if answer.len() >= LONG_BYTES {
+            if pending.copy == SecondCopy::Forgone && !render::is_error(answer) {
+                self.replies.write(pending.reply, |out| render::with_one_copy(out, pending.tag, answer));
+                self.finish(&pending);
+            } else if answer.len() >= LONG_BYTES {
                 let answer = frame.slice_ref(answer);
                 self.answer_aside(pending, answer.len(), move |_, pending, out| {
                     render::encoded(out, pending.tag, &answer)

@@ -47,7 +47,7 @@ impl Waits {
     pub fn observe(&mut self, action: &Action, wait: Duration) {
         let kind = match action {
             Action::Edit { .. } => return self.observe_edit(wait),
-            Action::Read => 1,
+            Action::Read | Action::Cover => 1,
             Action::Order { .. } => 2,
             Action::OrderedRead => 3,
             Action::Outcome { .. } => 4,

@@ -74,6 +74,7 @@ impl Worker {
     fn is_plain_read(&self, Tagged { shard, list, call, .. }: &Tagged) -> bool {
         matches!(call.action, Action::Read)
             && !call.awaits_change
+            && !call.proves_copy()
             && self.seated[shard.0 as usize]
             && !self.loads.has_queue(*list)
     }

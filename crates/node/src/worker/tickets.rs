@@ -10,6 +10,7 @@ use slab::Slab;
 use trellis_mesh::NodeId;
 use trellis_replica::{ShardId, Ticket};
 
+use super::copies::SecondCopy;
 use super::replies::ReplyId;
 use crate::admission::{Awaits, Hold, MAX_PLACES, Wait, roomy};
 use crate::call::Call;
@@ -28,6 +29,7 @@ pub struct Pending {
     pub with: Holder,
     pub awaits: Awaits,
     pub _wait: Option<Wait>,
+    pub copy: SecondCopy,
     /// Memory that is set aside for a long answer.
     pub room: Option<Hold>,
 }

@@ -421,6 +421,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
+        self.charge_step(step, trellis_lattice::Queued::Next);
         let slot = &mut *self.slot;
         slot.object.set_time(operation.start_time());
         let mut is_refused = false;

@@ -8,7 +8,7 @@
 use std::any::Any;
 
 use bytes::Bytes;
-use trellis_lattice::{Object, Point, Seen, ends_a_round};
+use trellis_lattice::{Object, Point, Queued, Seen};
 
 use crate::catch_up::backlog::BYTES_PER_EDIT;
 use crate::claims::entry::{Entry, Tidied};
@@ -58,7 +58,8 @@ impl<O: Object> Visit<'_, O> {
     /// The entry's first step with its time, if that would hold up the host.
     fn slow_step(&self, entry: &Entry) -> Option<(Bytes, u64)> {
         let first = entry.operations.first().filter(|_| entry.expires_at.is_none())?;
-        let is_slow = self.is_too_large_to_step_here() && ends_a_round(&entry.key, first.step.as_ref()?);
+        let is_slow = self.is_too_large_to_step_here()
+            && self.slot.object.bytes_walked_by(first.step.as_ref()?, Queued::Next) > 0;
         let step = is_slow.then(|| first.admit(&mut self.slot.head.clone()))??;
         Some((step.clone(), first.start_time()))
     }
@@ -101,6 +102,7 @@ impl<O: Object> Visit<'_, O> {
         early.job = Some(job);
         let entry = early.first().expect("an entry waits for the job").clone();
         let step = self.slow_step(&entry);
+        step.iter().for_each(|(step, _)| self.charge_step(step, Queued::Next));
         let collect = move || {
             let tidied = entry.agree_and_tidy(&mut object);
             entry.retires.iter().filter(|_| tidied.has_retired).for_each(|dots| _ = retired.join(dots));
@@ -221,6 +223,40 @@ mod tests {
             );
             assert!(bytes(&rig.slot.object) == bytes(&in_place));
         }
+    }
+
+    #[test]
+    fn a_checkout_that_leaves_a_long_list_as_it_was_needs_no_walk_and_no_copy() {
+        use trellis_lattice::list::ItemsDigest;
+
+        let mut rig = Rig::new(Tenant::founder(ME));
+        (0..30_000).for_each(|id| add(&mut rig, id));
+        let agree = |rig: &mut Rig| {
+            let delta = rig.visit().unagreed().0;
+            rig.slot.object.agree(&delta).unwrap();
+        };
+        let expecting = |milk| Operation::CheckoutExpecting {
+            shopper: "ann",
+            round: 0,
+            items: ItemsDigest::of([("milk", milk)]),
+        };
+        let needs_job = |rig: &mut Rig, operation: Operation| {
+            let mut entry = crate::claims::samples::entry(1);
+            (entry.operations[0].step, entry.delta) = (Some(operation.encode().into()), Bytes::new());
+            rig.visit().needs_job(&entry)
+        };
+        let wins = |rig: &mut Rig, milk| {
+            rig.slot.object.step(&expecting(milk).encode(), &mut Vec::new()).unwrap();
+            rig.slot.object.round() == 1
+        };
+        agree(&mut rig);
+        assert!(!needs_job(&mut rig, Operation::Checkout { shopper: "ann", round: 9 }));
+        assert!(needs_job(&mut rig, expecting(1)) && !wins(&mut rig, 1));
+        assert!(!needs_job(&mut rig, expecting(2)) && needs_job(&mut rig, expecting(30_000)));
+        add(&mut rig, 30_000);
+        assert!(!wins(&mut rig, 30_001));
+        agree(&mut rig);
+        assert!(!wins(&mut rig, 30_000) && wins(&mut rig, 30_001));
     }
 
     /// Only a fetch can bring its turn.

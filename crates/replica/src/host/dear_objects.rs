@@ -3,6 +3,7 @@
 //! Admission prices a request before it runs, at the one node that takes it. Every replica merges it, though, and some
 //! edits move many others. So each replica charges that [excess](trellis_lattice::Object::excess_work) to the object,
 //! whichever took the edit, and refuses the object's edits while it is in debt. Merging itself never waits.
+//! Its [long steps](crate::object::long_steps) are charged in the same way.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -11,6 +11,7 @@ pub mod fingerprint;
 pub mod grown_views;
 pub mod history;
 pub mod long_reads;
+pub mod long_steps;
 pub mod long_view;
 pub mod old_ids;
 pub mod rendered;

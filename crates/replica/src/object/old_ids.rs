@@ -124,7 +124,11 @@ impl<O: Object> Slot<O> {
             Task::Apply(_, entry) => self.earliest_id_needed_by(entry),
             Task::Request(
                 _,
-                Action::Read | Action::Order { .. } | Action::OrderedRead | Action::Outcome { .. },
+                Action::Read
+                | Action::Cover
+                | Action::Order { .. }
+                | Action::OrderedRead
+                | Action::Outcome { .. },
             )
             | Task::Touch
             | Task::Survey(..)

@@ -23,6 +23,7 @@ pub struct Reader {
 #[derive(Clone, Copy)]
 pub enum Wants {
     View,
+    Nothing,
     Outcome(RequestId, Option<Passed>),
 }
 
@@ -63,6 +64,19 @@ impl<O: Object> Visit<'_, O> {
                     return true;
                 }
                 answer => answer,
+            },
+            Wants::Nothing => match self.gate(Need::Read(caller)) {
+                Passage::Go | Passage::Unverified => {
+                    let view = crate::View { position: self.slot.head.position, bytes: Default::default() };
+                    Some(Answer::Shown {
+                        token: Default::default(),
+                        view,
+                        unverified: false,
+                        unheard: Seats::NONE,
+                    })
+                }
+                Passage::Wait => None,
+                Passage::Refuse(refusal) => Some(Answer::Refused(refusal)),
             },
             Wants::Outcome(id, barrier) => match self.look_up(caller, *id, *barrier) {
                 true => return true,
