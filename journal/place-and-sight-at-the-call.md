@@ -23,11 +23,24 @@ An edit got its token and its entry in the log only when it was sent, so whateve
 
 | Option | Result |
 |---|---|
-| Stop the session's other calls during a rescue | Not built. A fresh edit would wait for a claim, and the claim for an edit that is stuck at a dead node |
+| Stop the session's other calls during a rescue | Rejected at first: a fresh edit would wait for a claim, and the claim for an edit that is stuck at a dead node. Taken later, with bounds on both waits |
 | Let the first stranded call rescue the session, and the others retry afterwards | Not built. Under steady adds behind the cut, each retry is stranded again |
 | One rescue at a time, whose tokens every stranded call may carry | Chosen |
 
 The rescue gives a text that stands for the session's tokens up to a mark. The stranded call carries it, and its answer replaces those tokens as any answer does. So a failure needs no undoing.
-A read's answer waits while such a call is out, and is asked for again if the session has moved. An edit's answer does not wait: it leaves the session as an edit just after the claim would.
+A read's answer waits while such a call is out, and is asked for again if the session has moved. The first guess was that edits need not wait, since one that races the claim leaves the session as one just after it would. [That was wrong](bugs/steady-edits-outran-every-rescue.md).
 
 A rescue of over 256 edits keeps its copies when the session's token changes, and sends only the new edits, or the last one again. A shorter one begins anew, since a list may have overtaken an answer.
+
+## The test
+
+`sessions-10` drives all three libraries through a gateway that holds every request and answer. It was written after the first fixes, and not before them as planned.
+On the libraries from before, 87 of 600 schedules broke a promise: 66 sessions could not read or claim, 19 removals took an unseen add, and 2 left an earlier one.
+On the mended ones it found [three kinds of missing run](bugs/runs-that-a-rescue-did-not-name.md), [the steady edits](bugs/steady-edits-outran-every-rescue.md), and [one bug that is open](bugs/own-unanswered-copy-strands-a-session.md).
+
+It draws no outbox, and leaves the limits on tokens as they are: a burst of 40 adds forces a join. It demands no read or claim in four cases:
+
+- The session has read after an answer was lost behind the cut.
+- An edit was answered since the last claim that began in quiet, and the session had edited behind the cut.
+- After a burst, the node itself says that an item is in doubt. That was about one schedule in 70, before and after.
+- The machine has held a request up for 3 s, so that the library may have given it up.

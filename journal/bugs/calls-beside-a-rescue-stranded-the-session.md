@@ -10,4 +10,4 @@ Status: fixed. It was found by a model testing the libraries.
 
 **Test.** `sessions-06` and `sessions-08`.
 
-**Cost.** A read or a watch waits for one claim, and 5 s at most.
+**Cost.** A read or a watch waits for one rescue and its claim, and 5 s at most.

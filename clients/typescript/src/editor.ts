@@ -15,6 +15,8 @@ import { isValid } from "./validity.js";
 
 /** A request has room for the tokens of so many of its session's own edits. */
 const MAX_OWN_SEEN = 256;
+/** An edit waits so long for a rescue, and no more than a quarter of its time. */
+const MAX_WAIT_FOR_RESCUE_MS = 2000;
 const OVERTAKEN = "a later edit of the session has named this one, so it keeps its first token; read the list, and decide again under a new id";
 
 /** A sealed edit may get past these as it is, with another credential or once the list has room. */
@@ -111,7 +113,14 @@ export class Editor {
           }
           throw late;
         }
-        await this.#send(call, isSealed || this.#recall(call));
+        const trials = this.past.letTrialsEnd(Math.min(MAX_WAIT_FOR_RESCUE_MS, (call.until - performance.now()) / 4));
+        if (trials) await trials;
+        this.past.editsOut += 1;
+        try {
+          await this.#send(call, isSealed || this.#recall(call));
+        } finally {
+          this.past.editsOut -= 1;
+        }
       } catch (failure) {
         const isVoid = failure instanceof Failed && (failure.code === "id_reused" || failure.code === "session_lost");
         const isOpen = call.isGiven && !call.hasLeft && !call.isQueued && !isVoid && isValid(call.edit);

@@ -65,6 +65,8 @@ export class Past {
   showings = 0;
   /** A request with an earlier mark has needed the copies that a rescue has since replaced. */
   rescuedAt = NOTHING_SENT;
+  /** How many calls of edits have had their turn, and not ended. */
+  editsOut = 0;
   rescuing?: Promise<void>;
   readonly #trials = new Set<Promise<unknown>>();
   #lastText = { mark: NOTHING_SENT, count: 0, token: "" };
@@ -183,15 +185,15 @@ export class Past {
     for (const token of tokens.split(",")) this.#take(NOTHING_SENT, token, false);
   }
 
-  /** For a call that carries a rescue's tokens. Its answer would move the session to the majority. */
+  /** For a stranded call, from its rescue on. Its answer would move the session to the majority. */
   trial<A>(call: Promise<A>): Promise<A> {
     this.#trials.add(call);
     return call.finally(() => this.#trials.delete(call));
   }
 
-  /** A list from behind the cut must wait for these. With both, the session could read on neither side. */
-  get trials(): Promise<unknown> | undefined {
-    return this.#trials.size > 0 ? settlesWithin(MAX_TRIAL_MS, Promise.allSettled(this.#trials)) : undefined;
+  /** An answer that needs the old copies must not come just then. With both, the session could read on neither side. */
+  letTrialsEnd(ms = MAX_TRIAL_MS): Promise<unknown> | undefined {
+    return this.#trials.size > 0 ? settlesWithin(ms, Promise.allSettled(this.#trials)) : undefined;
   }
 
   /** Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far. */

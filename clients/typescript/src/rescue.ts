@@ -11,12 +11,14 @@ import { MAX_TOKENS_JOINED, areShort, type Carried, type Past } from "./past.js"
 import { ByItem, MAX_TOGETHER, copyOf, isReplaced, needed, takeIndependent, tokenOfCopy } from "./resending.js";
 import type { Call, Cluster } from "./retry.js";
 import { takes, type Sealed } from "./sealed.js";
-import { settlesWithin } from "./waiting.js";
+import { settlesWithin, sleep } from "./waiting.js";
 import type { Answer } from "./wire.js";
 
 const SPREAD_MS = 60_000;
 const MAX_RUNS_SENT = 8;
 const MAX_JOINS_TOGETHER = 8;
+const MAX_DRAIN_MS = 1000;
+const DRAIN_STEP_MS = 10;
 
 const reaches = ({ rescued }: Copies, mark: number): boolean => !!rescued && rescued.sent >= mark;
 
@@ -54,6 +56,9 @@ export class Rescue {
   }
 
   async #catchUp(copies: Copies): Promise<void> {
+    // The answers to edits that have left will need the old copies. Later edits wait.
+    const until = performance.now() + Math.min(MAX_DRAIN_MS, (this.stranded.until - performance.now()) / 4);
+    while (this.past.editsOut > 0 && performance.now() < until) await sleep(DRAIN_STEP_MS);
     for (let round = 0; round < MAX_ROUNDS; round++) {
       const { token: latest, sent } = await this.tokenToSend(this.stranded);
       try {

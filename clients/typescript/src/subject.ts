@@ -234,28 +234,31 @@ export abstract class Subject {
         if (end.code !== "session_unreachable") throw end;
         if (!isOutdated(carried)) break;
       } else {
-        if (call.kind === "read") await past.trials;
+        if (call.kind === "read") await past.letTrialsEnd();
         if (call.kind !== "read" || !isOutdated(carried)) return take(end, carried);
       }
     }
 
     const rescue = new Rescue(this.#cluster, this.#path, past, call, (it) => this.#tokenToSend(it), (tokens, until) => this.#join(tokens, until));
-    const copies = await rescue.run(carried.sent);
-    const rescued = copies?.rescued;
-    if (!rescued || performance.now() >= call.until) {
-      if (!call.inDoubt && !isOutdated(carried)) throw end;
-      carried = await this.#tokenToSend(call);
-      return take(await send(carried), carried);
-    }
-    let isSettled = true;
-    try {
-      return await past.trial(send(rescued).then((answer) => take(answer, rescued, true)));
-    } catch (failure) {
-      isSettled = asFailure(failure).code === "session_unreachable";
-      throw failure;
-    } finally {
-      rescue.end(copies, isSettled);
-    }
+    const repeat = async ({ sent }: Carried) => {
+      const copies = await rescue.run(sent);
+      const rescued = copies?.rescued;
+      if (!rescued || performance.now() >= call.until) return undefined;
+      let isSettled = true;
+      try {
+        return await take(await send(rescued), rescued, true);
+      } catch (failure) {
+        isSettled = asFailure(failure).code === "session_unreachable";
+        throw failure;
+      } finally {
+        rescue.end(copies, isSettled);
+      }
+    };
+    const answer = await past.trial(repeat(carried));
+    if (answer) return answer;
+    if (!call.inDoubt && !isOutdated(carried)) throw end;
+    carried = await this.#tokenToSend(call);
+    return take(await send(carried), carried);
   }
 
   async #carrying<A>(sent: number, request: Promise<A>): Promise<A> {

@@ -124,7 +124,7 @@ export class Watch<E extends Event> {
     for await (const event of events) {
       if (event) {
         this.#wasServed = true;
-        await unlessAborted(Promise.resolve(this.past.trials), this.stop);
+        await unlessAborted(Promise.resolve(this.past.letTrialsEnd()), this.stop);
         yield event;
       }
       if (this.#patienceMs() <= 0) return;

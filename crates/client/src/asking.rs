@@ -47,8 +47,10 @@ pub(crate) async fn perform(session: &Session, mut call: Call) -> Result<Answer,
 impl Asking<'_> {
     /// For a call that has got `session_unreachable` with the tokens up to `sent`.
     async fn rescue(&mut self, stranded: Ended, sent: Sent) -> Result<Answer, Error> {
+        let trial = self.session.past.begin_trial();
         let rescued = resending::rescue(self.session, &self.terms, sent).await;
         let Some(rescued) = rescued.filter(|_| Instant::now() < self.terms.deadline) else {
+            drop(trial);
             if self.terms.trail.doubt.is_none() && !self.is_outdated(sent) {
                 return stranded.result;
             }
@@ -56,7 +58,6 @@ impl Asking<'_> {
             let ended = self.send(stranded.call, token, None).await;
             return self.take(ended, sent, false).await;
         };
-        let _trial = self.session.past.begin_trial();
         let ended = self.send(stranded.call, rescued.token.clone(), None).await;
         let result = self.take(ended, rescued.sent, true).await;
         rescued.end(self.session, result.as_ref().err().is_none_or(|it| it.last().code() == STRANDED));

@@ -1,6 +1,7 @@
 //! What a session has been told, and how each request gets its share of that.
 
 use std::collections::HashSet;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,7 @@ use crate::edit::replays::{Repeat, Replays};
 use crate::edit::resending::Copies;
 use crate::edit::unanswered::Unanswered;
 use crate::parts::{as_foreign, edit_of, encloses, needs_nothing, needs_of, sees_nothing};
-use crate::trials::{Ends, Trial, Trials};
+use crate::trials::{self, Ends, Trial, Trials};
 use crate::unshown::Unshown;
 use crate::{CallExt, Error, Sent, Tokens};
 
@@ -25,6 +26,7 @@ use crate::{CallExt, Error, Sent, Tokens};
 pub(crate) const MAX_TOKENS_SENT: usize = 32;
 /// Well under the limit of a request.
 const MAX_JOINED_BYTES: usize = 256 << 10;
+const MAX_WAIT_FOR_RESCUE: Duration = Duration::from_secs(2);
 const MAX_WATCH_TURN: Duration = Duration::from_secs(1);
 
 /// Shared by the clones of a session, and by its watches.
@@ -35,6 +37,8 @@ pub(crate) struct Past {
     joined: tokio::sync::Mutex<(String, Sent)>,
     /// Stranded calls queue here, so that one rescue runs at a time.
     pub rescue: tokio::sync::Mutex<Option<Box<Copies>>>,
+    /// How many calls of edits have had their turn, and not ended.
+    pub edits_out: AtomicUsize,
     log: Mutex<Log>,
     watch_turn_ended: Notify,
 }
@@ -304,7 +308,12 @@ impl Past {
     }
 
     pub fn ends_of_trials(&self) -> Ends {
-        self.state().trials.ends()
+        self.state().trials.ends(|| trials::MAX_WAIT)
+    }
+
+    /// The same for an edit that is about to leave.
+    pub fn ends_of_trials_before(&self, deadline: Instant) -> Ends {
+        self.state().trials.ends(|| trials::short_wait(MAX_WAIT_FOR_RESCUE, deadline))
     }
 
     /// A call has been answered that carried a rescue's tokens in place of those up to `sent`.

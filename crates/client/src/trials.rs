@@ -1,13 +1,18 @@
-//! The calls that carry a rescue's tokens. The answer to one would move its session to the majority.
+//! Stranded calls, from their rescue on. The answer to one would move its session to the majority.
 //!
-//! A list from behind the cut must wait for them. With both, the session could read on neither side.
+//! An answer that needs the old copies must not come just then. With both, the session could read on neither side.
 
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 
 /// A node answers within this time.
-const MAX_WAIT: Duration = Duration::from_secs(5);
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(5);
+
+/// At most a quarter of the time that a call has left.
+pub(crate) fn short_wait(longest: Duration, deadline: Instant) -> Duration {
+    longest.min(deadline.saturating_duration_since(Instant::now()) / 4)
+}
 
 #[derive(Default)]
 pub(crate) struct Trials(Vec<watch::Receiver<()>>);
@@ -28,9 +33,9 @@ impl Trials {
         Trial { _end }
     }
 
-    pub fn ends(&mut self) -> Ends {
+    pub fn ends(&mut self, wait: impl FnOnce() -> Duration) -> Ends {
         self.drop_ended();
-        Ends((!self.0.is_empty()).then(|| (self.0.clone(), Instant::now() + MAX_WAIT)))
+        Ends((!self.0.is_empty()).then(|| (self.0.clone(), Instant::now() + wait())))
     }
 
     fn drop_ended(&mut self) {

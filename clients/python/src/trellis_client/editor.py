@@ -1,6 +1,7 @@
 """A session's edits, each from the call to its answer."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
@@ -36,6 +37,8 @@ from .validity import is_valid
 
 # A request has room for the tokens of so many of its session's own edits.
 MAX_OWN_SEEN = 256
+# An edit waits so long for a rescue, and no more than a quarter of its time.
+MAX_WAIT_FOR_RESCUE_SECONDS = 2.0
 # A sealed edit may get past these as it is, with another credential or once the list has room.
 TAKEN_LATER = frozenset(["forbidden", "too_large"])
 OVERTAKEN = "a later edit of the session has named this one, so it keeps its first token; read the list, and decide again under a new id"
@@ -110,7 +113,12 @@ class Editor:
                         await run.start.wait()
                 if queued:
                     await self._wait_for_outbox(past, call, queued, earlier)
-            await self._send(past, call, is_sealed or self._recall(call))
+            await past.let_trials_end(min(MAX_WAIT_FOR_RESCUE_SECONDS, (call.until - time.monotonic()) / 4))
+            past.edits_out += 1
+            try:
+                await self._send(past, call, is_sealed or self._recall(call))
+            finally:
+                past.edits_out -= 1
         except (Failed, asyncio.CancelledError) as failure:
             is_void = isinstance(failure, Failed) and failure.code in ("id_reused", "session_lost")
             is_open = call.is_given and not (call.has_left or call.is_queued or is_void)

@@ -57,6 +57,8 @@ class Past:
         """How often it may have come to see more than its own edits."""
         self.rescued_at = NOTHING_SENT
         """A request with an earlier mark has needed the copies that a rescue has since replaced."""
+        self.edits_out = 0
+        """How many calls of edits have had their turn, and not ended."""
         self.rescuing: asyncio.Task[None] | None = None
         self._trials: set[asyncio.Future[None]] = set()
         # The caller has been shown a list, or has given a token.
@@ -189,7 +191,7 @@ class Past:
 
     @contextmanager
     def trial(self) -> Iterator[None]:
-        """For a call that carries a rescue's tokens. Its answer would move the session to the majority."""
+        """For a stranded call, from its rescue on. Its answer would move the session to the majority."""
         self._trials.add(ended := asyncio.get_running_loop().create_future())
         try:
             yield
@@ -197,10 +199,10 @@ class Past:
             self._trials.remove(ended)
             ended.set_result(None)
 
-    async def let_trials_end(self) -> None:
-        """A list from behind the cut must wait for that. With both, the session could read on neither side."""
+    async def let_trials_end(self, seconds: float = MAX_TRIAL_SECONDS) -> None:
+        """An answer that needs the old copies must not come just then. With both, the session could read on neither side."""
         if self._trials:
-            await asyncio.wait(self._trials, timeout=MAX_TRIAL_SECONDS)
+            await asyncio.wait(self._trials, timeout=seconds)
 
     def is_covered(self, sent: int, *tokens: str) -> bool:
         """Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far."""

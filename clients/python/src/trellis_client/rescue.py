@@ -31,6 +31,8 @@ from .wire import Json
 SPREAD_SECONDS = 60
 MAX_RUNS_SENT = 8
 MAX_JOINS_TOGETHER = 8
+MAX_DRAIN_SECONDS = 1.0
+DRAIN_STEP_SECONDS = 0.01
 
 
 @dataclass(frozen=True)
@@ -62,6 +64,10 @@ class Rescue:
             self.past.log.copies = Copies()
 
     async def _catch_up(self, copies: Copies) -> None:
+        # The answers to edits that have left will need the old copies. Later edits wait.
+        until = (now := time.monotonic()) + min(MAX_DRAIN_SECONDS, (self.stranded.until - now) / 4)
+        while self.past.edits_out and time.monotonic() < until:
+            await asyncio.sleep(DRAIN_STEP_SECONDS)
         for _ in range(MAX_ROUNDS):
             latest, sent = await self.token_to_send(self.stranded)
             try:

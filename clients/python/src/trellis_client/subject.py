@@ -176,21 +176,21 @@ class Subject:
                 return await take(answer, sent)
 
         rescue = Rescue(self._cluster, self._path, past, call, self._token_to_send, self._join)
-        copies = await rescue.run(sent)
-        if not (copies and copies.rescued) or time.monotonic() >= call.until:
-            if not (call.in_doubt or is_outdated(sent)):
-                raise stranded
-            token, sent = await self._token_to_send(call)
-            return await take(await send(token, sent), sent)
-        (token, sent), is_settled = copies.rescued, True
         with past.trial():
-            try:
-                return await take(await send(token, sent), sent, is_trial=True)
-            except Failed as failure:
-                is_settled = failure.code == "session_unreachable"
-                raise
-            finally:
-                rescue.end(copies, is_settled)
+            copies = await rescue.run(sent)
+            if copies and copies.rescued and time.monotonic() < call.until:
+                (token, sent), is_settled = copies.rescued, True
+                try:
+                    return await take(await send(token, sent), sent, is_trial=True)
+                except Failed as failure:
+                    is_settled = failure.code == "session_unreachable"
+                    raise
+                finally:
+                    rescue.end(copies, is_settled)
+        if not (call.in_doubt or is_outdated(sent)):
+            raise stranded
+        token, sent = await self._token_to_send(call)
+        return await take(await send(token, sent), sent)
 
     @contextmanager
     def _carrying(self, sent: int) -> Iterator[None]:

@@ -7,6 +7,8 @@
 //! majority with such a call's answer, and otherwise stays where it was.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
 use trellis_api::ErrorCode;
@@ -22,6 +24,7 @@ use crate::parts::{
 };
 use crate::past::MAX_TOKENS_SENT;
 use crate::terms::Terms;
+use crate::trials::short_wait;
 use crate::{Sent, Session, call};
 
 const MAX_ROUNDS: usize = 3;
@@ -29,6 +32,8 @@ const SPREAD_MILLIS: i64 = 60_000;
 const MAX_TOGETHER: usize = 256;
 const MAX_RUNS_SENT: usize = 8;
 const MAX_JOINS_TOGETHER: usize = 8;
+const MAX_DRAIN: Duration = Duration::from_secs(1);
+const DRAIN_STEP: Duration = Duration::from_millis(10);
 
 /// How far a rescue has come. One that has run out of time goes on from here.
 #[derive(Default)]
@@ -85,6 +90,11 @@ pub(crate) async fn rescue(session: &Session, terms: &Terms, needed: Sent) -> Op
 
 impl Copies {
     async fn catch_up(&mut self, session: &Session, terms: &Terms) -> Option<()> {
+        // The answers to edits that have left will need the old copies. Later edits wait.
+        let until = Instant::now() + short_wait(MAX_DRAIN, terms.deadline);
+        while session.past.edits_out.load(Relaxed) > 0 && Instant::now() < until {
+            tokio::time::sleep(DRAIN_STEP).await;
+        }
         for _ in 0..MAX_ROUNDS {
             let (latest, sent) = session.token_to_send(terms.deadline).await.ok()?;
             if !self.resend_under(session, terms, latest).await? {

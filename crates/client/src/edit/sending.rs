@@ -1,6 +1,7 @@
 //! A session's edit, from the call to its answer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use futures_util::future::try_join_all;
@@ -193,7 +194,13 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
             turn.wait().await;
         }
         let result = match ahead.wait(&edit, terms.deadline).await.map_err(Error::Refused) {
-            Ok(()) => send(&session, edit, is_sealed, terms, place).await,
+            Ok(()) => {
+                session.past.ends_of_trials_before(terms.deadline).wait().await;
+                session.past.edits_out.fetch_add(1, Relaxed);
+                let result = send(&session, edit, is_sealed, terms, place).await;
+                session.past.edits_out.fetch_sub(1, Relaxed);
+                result
+            }
             Err(error) if terms.is_given => {
                 let error = error.under_given_id(edit.id().unwrap_or_default());
                 // Its repeat must not take what the session sees later.
