@@ -617,6 +617,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [Refused batches took a hundred times their size](empty-entries-took-a-hundred-times-their-size.md)
 - [One burst of listings failed everybody's listing and feed](burst-of-listings-filled-the-scan-queue.md)
 - [`"expect": null` bought without a condition](expect-null-dropped-the-condition.md)
+- [A body that was cut short was `invalid`, which libraries take for final](cut-short-body-was-invalid.md)
 - [A call that timed out behind the outbox left no trace in its session](waiting-call-left-no-trace.md)
 - [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
 - [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)

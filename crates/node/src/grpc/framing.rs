@@ -72,7 +72,7 @@ impl Incoming {
             rest = after;
         }
         self.taken = self.buffer.len() - rest.len();
-        if messages.is_empty() && !rest.is_empty() { Err(errors::cut_short()) } else { Ok(messages) }
+        if messages.is_empty() && !rest.is_empty() { Err(errors::no_whole_message()) } else { Ok(messages) }
     }
 
     fn append(&mut self, chunk: Option<Result<Bytes, axum::Error>>) -> Result<(), Error> {

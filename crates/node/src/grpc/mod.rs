@@ -163,7 +163,7 @@ async fn receive<T>(caller: &Caller, body: Body, decode: Decode<T>) -> Result<T,
     let mut incoming = Incoming::new(body, &caller.account, cost::CALL_BYTES / 4);
     let arrival = door::until(caller.deadline, incoming.next());
     let messages = timeout(door::BODY_TIMEOUT, arrival).await.map_err(|_| errors::slow_body())??;
-    decode(messages.front().ok_or_else(errors::cut_short)?)
+    decode(messages.front().ok_or_else(errors::no_whole_message)?)
 }
 
 fn respond_once(answer: Result<Part, Error>) -> Response {
@@ -277,8 +277,13 @@ async fn take_requests(caller: Caller, call: Arc<OpenCall>, body: Body, outlet: 
     let mut lapsed = std::pin::pin!(caller.lapsed());
     loop {
         // A client that hangs up has not been refused.
-        let count =
-            |error: Error| if error.overload().is_some() { caller.door().refuse(error) } else { error };
+        let count = |error: Error| {
+            if error.overload().is_some_and(|it| it != Overload::TimedOut) {
+                caller.door().refuse(error)
+            } else {
+                error
+            }
+        };
         let mut batches = tokio::select! {
             biased;
             () = &mut drained => return Err(errors::stopping()),
