@@ -42,21 +42,21 @@ impl Loading<'_> {
     /// Says in what the list still differs from the record.
     pub async fn run(&self) -> Result<Vec<String>> {
         let before = self.read_everywhere().await?;
-        let placeholders =
-            Vec::from_iter(self.wanted.claims().filter(|it| self.needs_placeholder(it.0, it.1, &before)));
-        let left_over =
-            self.wanted.claims().filter(|(item, _)| before.text(Some(item), PLACEHOLDER).is_some());
-        let left_over = Vec::from_iter(left_over);
+        let unlisted =
+            self.wanted.claims().filter(|(item, holder)| self.needs_placeholder(item, holder, &before));
+        let placeholders = Vec::from_iter(unlisted.map(|(item, _)| item));
+        let left_over = before.fields.keys().filter(|(_, field)| field == PLACEHOLDER);
+        let left_over = Vec::from_iter(left_over.filter_map(|(item, _)| item.as_deref()));
         if left_over.is_empty() && self.differences(&before, CLOCK_TOLERANCE_MILLIS).is_empty() {
             return Ok(Vec::new());
         }
-        let add = |(item, _): &(&str, &str)| [edit::add(*item, 1), edit::put(Some(item), PLACEHOLDER, "")];
+        let add = |item: &&str| [edit::add(*item, 1), edit::put(Some(item), PLACEHOLDER, "")];
         self.send(self.edits(&before)).await?;
         self.send(placeholders.iter().flat_map(add).collect()).await?;
         for (item, holder) in self.wanted.claims() {
             self.settle_claim(item, holder, &before, 0).await?;
         }
-        let take_away = |(item, _): &(&str, &str)| {
+        let take_away = |item: &&str| {
             // A `set` of the record has replaced the add.
             let added = i64::from(!self.has_item(item));
             [edit::change(*item, -added), edit::unset(Some(item), PLACEHOLDER)]

@@ -346,6 +346,14 @@ impl Ordered for Round {
                 own.items.keep_shared(&other.items, kinship, &mut lacked.still_claimed);
             }
         }
+        // A `keep` of the other history may have given an end to a claim that both have.
+        for (item, claimed) in old_claims.into_iter().filter(|_| !kinship.has_their_steps) {
+            let goes_on = live.claims.get(item) == old.claims.get(item)
+                && live.deadlines.get(item).is_none_or(|end| end > kinship.passed_micros);
+            if claimed == Claimed::Ended && goes_on && !lacked.still_claimed.iter().any(|it| it == item) {
+                lacked.still_claimed.push(item.into());
+            }
+        }
         lacked
     }
 

@@ -22,6 +22,8 @@ struct Cluster {
     /// It has the same edits, with removes for checkouts. It never agrees or collects, so a merge of two is a heal.
     plain: Replica,
     steps: u32,
+    /// The last step that has released a claim.
+    last_release: u32,
 }
 
 struct Run {
@@ -36,6 +38,10 @@ struct Run {
 }
 
 impl Cluster {
+    fn of(replica: Replica) -> Self {
+        Self { real: replica.clone(), plain: replica, steps: 0, last_release: 0 }
+    }
+
     fn tokens(&mut self) -> [Token; 2] {
         [&mut self.real, &mut self.plain].map(|it| it.read(Token::default()).unwrap())
     }
@@ -48,6 +54,9 @@ impl Cluster {
 
     fn step(&mut self, operation: Operation) {
         self.steps += 1;
+        if matches!(operation, Operation::Release { .. }) {
+            self.last_release = self.steps;
+        }
         self.real.object.set_time(SECOND);
         self.real.take(&Entry { operation: Some(operation.encode()), ..self.real.entry() });
     }
@@ -68,7 +77,7 @@ impl Cluster {
             turn: folder.real.turn,
             has_their_steps: folder.steps == shared_steps,
             they_have_own_steps: self.steps == shared_steps,
-            may_have_released: true,
+            may_have_released: folder.last_release > shared_steps,
             may_bequeath: true,
             passed_micros,
             ..Kinship::default()
@@ -146,8 +155,7 @@ fn search(seed: u64) -> bool {
     let (has_claims, has_decreases) = (r.random_bool(0.5), r.random_bool(0.3));
     let run =
         &mut Run { r, serial: 0, has_claims, has_decreases, tokens: Default::default(), retried: Vec::new() };
-    let mut old =
-        Cluster { real: Replica::list_of_format_6(1), plain: Replica::list_of_format_6(1), steps: 0 };
+    let mut old = Cluster::of([Replica::list_of_format_6, Replica::list_of_format_7][seed as usize % 2](1));
     run.go_on(&mut old);
     let (mut live, shared_steps) = (old.clone(), old.steps);
     (live.real.origin, live.plain.origin) = (Origin(2), Origin(2));
@@ -172,12 +180,20 @@ fn search(seed: u64) -> bool {
             );
         }
         let here = live.claims();
+        let is_over =
+            |claim: &(String, Option<i64>)| claim.1.is_some_and(|millis| millis as u64 <= seconds * 1000);
         for (item, claim) in old.claims() {
-            let has_ended = claim.1.is_some_and(|millis| millis as u64 <= seconds * 1000);
+            let has_ended = is_over(&claim);
             let is_here = old.steps == shared_steps
                 || here.get(&item) == Some(&claim) && old.real.object.round() == live.real.object.round();
             let is_named = lacked.left_out.contains(&item.clone().into_bytes());
             assert!(is_here || is_named != has_ended, "seed {seed}: the claim of {item} after {seconds} s");
+            let goes_on = here.get(&item).is_some_and(|it| it.0 == claim.0 && !is_over(it));
+            let is_to_end = lacked.still_claimed.contains(&item.clone().into_bytes());
+            assert!(
+                is_here || !has_ended || !goes_on || is_to_end,
+                "seed {seed}: the claim of {item} goes on"
+            );
         }
     }
     true
@@ -194,8 +210,7 @@ fn an_import_gives_what_a_heal_would_or_names_the_item() {
 #[test]
 fn a_claim_that_has_won_a_repeat_of_the_clusters_edit_leaves_that_edit() {
     for rival in ["ann", "bob"] {
-        let [mut old, mut live] =
-            [1, 2].map(Replica::list_of_format_6).map(|it| Cluster { real: it.clone(), plain: it, steps: 0 });
+        let [mut old, mut live] = [1, 2].map(Replica::list_of_format_6).map(Cluster::of);
         for (cluster, shopper) in [(&mut old, "ann"), (&mut live, rival)] {
             cluster.submit(&sealed(1, &[Edit::Set { item: "eggs", quantity: 6 }]), &Default::default());
             cluster.step(Operation::Claim { item: "eggs", shopper, for_s: None });
