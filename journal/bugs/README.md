@@ -599,6 +599,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [The example and the console bought what a shopper had not seen](example-bought-an-unseen-name.md)
 - [The example said "Letting go" of claims that stood](example-kept-letting-go.md)
 - [A click in the example landed on a row that had just arrived](example-click-slipped.md)
+- [The console buried what a receipt had bought](console-hid-what-was-bought.md)
 - [A replica never found a leader whose frames it had never had](unheard-leader-was-never-doubted.md)
 - [Several tabs, or six watches of one list, blocked a browser's calls](tabs-used-up-the-connections.md)
 - [An outcome that could not be decoded stopped the node](unreadable-outcome-stopped-the-node.md)

@@ -35,7 +35,7 @@ export function mountBrowser(card, members, firstList) {
   };
   const showReceipt = ({ shopper, outcome }) => {
     summary.textContent = `round ${outcome.round}, checked out by ${shopper}`;
-    drawItems(rows, outcome.receipt, ({ quantity }) => [quantity]);
+    drawItems(rows, outcome.receipt, ({ quantity }) => [quantity], { isReceipt: true });
   };
 
   /** Runs `work` on the chosen node, in place of whatever is shown. */
@@ -70,11 +70,11 @@ export function mountBrowser(card, members, firstList) {
     return watch(member, name, { show: lookUp, fail: interrupted, signal });
   });
 
-  const choose = (name) => {
-    [chosen, form.list.value, form.round.value] = [name, spelled(name), ""];
+  const choose = (name, round = "") => {
+    [chosen, form.list.value, form.round.value] = [name, spelled(name), round];
     open();
   };
-  const chooser = (name) => html("button", { click: () => choose(name), title: spelled(name) }, name);
+  const chooser = (name, round) => html("button", { click: () => choose(name, round), title: spelled(name) }, name);
 
   const find = atNode(async (member, signal) => {
     const [prefix, found] = [listName(), []];
@@ -94,7 +94,7 @@ export function mountBrowser(card, members, firstList) {
 
   const followFeed = atNode(async (member, signal) => {
     const row = ({ list, shopper, outcome }) =>
-      html("li", {}, chooser(list), html("small", {}, `round ${outcome.round}, ${shopper === undefined ? "erased" : `by ${shopper}`}`));
+      html("li", {}, chooser(list, outcome.round), html("small", {}, `round ${outcome.round}, ${shopper === undefined ? "erased" : `by ${shopper}`}`));
     // The feed tells nobody of an erase.
     const forgetIfErased = (fed) =>
       receipt(member, fed.list, fed.outcome.round).catch((error) => error.code === "outcome_erased" && delete fed.shopper);

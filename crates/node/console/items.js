@@ -8,8 +8,8 @@ const MOST_ROWS = 500;
 /** An item whose claim an accepted loss has left in doubt is held by the empty name. */
 export const nameOf = (holder) => holder || "Somebody unknown";
 
-/** `controls` gives what stands after an item's name and holder. */
-export function drawItems(rows, list, controls) {
+/** `controls` gives what stands after an item's name and holder. A receipt begins with what was bought. */
+export function drawItems(rows, list, controls, { isReceipt } = {}) {
   const [items, claims] = [new Map(Object.entries(list.items)), new Map(Object.entries(list.claims))];
   const [fields, ends] = [list.item_fields, list.claim_ends].map((part) => new Map(Object.entries(part ?? {})));
   // A claim outlives the removal of its item, and fields show whatever its quantity is.
@@ -22,7 +22,10 @@ export function drawItems(rows, list, controls) {
     return html("li", {}, html("span", { class: "name" }, name), badge, ...controls({ name, quantity, holder }));
   };
   const focused = rows.contains(document.activeElement) && document.activeElement.ariaLabel;
-  const all = [...fieldRows(list.fields, "field"), ...names.flatMap((name) => [() => row(name), ...fieldRows(fields.get(name), "field of-item")])];
+  if (isReceipt) names.sort((one, other) => items.has(other) - items.has(one));
+  const own = fieldRows(list.fields, "field");
+  const ofItems = names.flatMap((name) => [() => row(name), ...fieldRows(fields.get(name), "field of-item")]);
+  const all = isReceipt ? [...ofItems, ...own] : [...own, ...ofItems];
   rows.replaceChildren(...all.slice(0, MOST_ROWS).map((draw) => draw()));
   if (names.length === 0) rows.append(note("Nothing on the list"));
   if (all.length > MOST_ROWS) rows.append(note(`and ${all.length - MOST_ROWS} more`));

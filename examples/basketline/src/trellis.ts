@@ -13,7 +13,7 @@ const query = new URLSearchParams(location.search);
 export const settings = {
   shopper: query.get("shopper")?.trim() || "Ann",
   region: regions.find((region) => region === query.get("region")) ?? "west",
-  seconds: query.get("seconds") ?? "900",
+  seconds: query.get("seconds")?.match(/^[1-9]\d{0,4}$/)?.[0] ?? "900",
   list: LISTS.find((list) => list === query.get("list")) ?? LISTS[0],
 };
 

@@ -284,6 +284,20 @@ test("a press counts though an earlier answer comes before its release", async (
   await eventually(items(ann), ["tea | 3"]);
 });
 
+test("a row of the feed opens its receipt, which begins with what was bought", async (context) => {
+  const browser = (await open(context, `http://${demo.nodes[0].http}/`)).locator("#browser");
+  const edits = [
+    { op: "put", field: "title", text: "Picnic" },
+    { op: "put", item: "apples", field: "note", text: "removed" },
+    { op: "add", item: "tea" },
+  ];
+  const { token } = await call("picnic", "batch", { edits });
+  await eventually(() => call("picnic", "checkout", { shopper: "Cy", round: 0, token }).then(() => true), true);
+  await press(browser, "Receipts");
+  await press(browser, "picnic");
+  await eventually(items(browser), ["tea | 1", "apples | –", "note | removed", "title | Picnic"]);
+});
+
 test("erased text leaves the shoppers' logs, an open receipt and the feed", async (context) => {
   const [page, ann, , card] = await openWith(context, []);
   const { list } = await (await fetch(`http://${demo.nodes[0].http}/v1/lists/smiths?ordered=true`)).json();
