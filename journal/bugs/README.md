@@ -91,6 +91,8 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A sound link was marked for another way's losses](new-way-was-marked-for-an-old-ones-losses.md)
 - [An idle list got Raft entries for ever](sum-and-unnamed-edit-waited-for-each-other.md)
 - [`sync: all` was refused with no fault, on a hot list](outdated-run-was-not-asked-again.md)
+- [After an accepted loss, new entries took indexes that replicas had passed](log-began-again-below-a-copy.md)
+- [After an accepted loss, a copy that was ahead of every log forked the shard](copy-ahead-of-every-log-forked.md)
 - [A claim took a replaced node's word for its region](claim-heard-a-replaced-node.md)
 - [A session was called lost though an unknown heir had its edit](session-lost-by-an-outdated-map.md)
 - [A resent add was summed before the removal that had seen it was resent](resent-add-was-summed-first.md)

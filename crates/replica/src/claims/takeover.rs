@@ -41,7 +41,7 @@ impl Replica {
     }
 
     pub(super) fn can_propose(&self) -> bool {
-        self.is_open_leader() && !self.group.is_transferring()
+        self.is_open_leader() && !self.group.is_transferring() && !self.has_outgrown_log()
     }
 
     /// Whether it leads, and its objects have all that earlier terms decided.
@@ -65,11 +65,18 @@ impl Replica {
         }
         if may_open && !self.leadership.is_open {
             cx.counters.terms_led += 1;
+            self.pass_on_best_copies();
             (self.leadership.settled, self.leadership.is_open) = (self.propose(cx, &Command::Open), true);
         }
         if !self.leadership.inherited.is_empty() && self.group.has_applied_in_term() {
             self.leadership.inherited.clear();
         }
+    }
+
+    /// Confirms every tentative entry through the log, and gives the index of the entry that does so.
+    pub fn settle_all(&mut self, cx: &mut Context) -> u64 {
+        self.leadership.settled = self.group.next_index() - 1;
+        self.propose(cx, &Command::Settle(self.leadership.settled))
     }
 
     /// Confirms the tentative entries up to this index through the log, unless that is under way.

@@ -219,7 +219,8 @@ impl<O: Object> Visit<'_, O> {
         let is_claimed = |dot: Dot| dot.is_edit() && dot.number <= self.replica.streams.have_of(dot.origin);
         let lacks_edit = frontier.seen.iter().any(|dot| is_claimed(dot) && !self.has(dot));
         let lacks_entry = (head.index.saturating_add(1)..=self.replica.copied()).contains(&theirs.index)
-            && head.turn < frontier.turn;
+            && head.turn < frontier.turn
+            && !self.replica.awaits_best_copies(self.cx);
         if self.replica.checkpoints.replaying > 0 {
             return;
         }

@@ -28,6 +28,7 @@
 
 pub mod acceptance;
 pub mod acknowledged;
+mod best_copies;
 mod census;
 pub mod compare;
 pub mod earlier_edits;
@@ -50,6 +51,7 @@ pub mod object;
 pub mod old_disk;
 mod old_edits;
 pub mod outcomes;
+mod outgrown_log;
 mod outliving;
 pub mod own_hole;
 pub mod readable;

@@ -158,6 +158,9 @@ pub struct Standing {
     pub verified: bool,
     pub(super) recount: Recount,
     pub(super) stranded: super::stranded::Stranded,
+    pub(super) best_copies: super::best_copies::BestCopies,
+    pub(super) awaited_first_term_at: Option<Duration>,
+    pub(super) outgrown: Option<super::outgrown_log::Outgrown>,
     pub announced: bool,
     /// See [`Replica::note_if_leaders_know_it`].
     pub is_known_to_leaders: bool,

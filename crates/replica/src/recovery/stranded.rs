@@ -40,6 +40,9 @@ impl Replica {
             self.standing.stranded = Stranded::default();
             return false;
         };
+        if !self.is_open_leader() && !self.has_gathered_best_copies(cx) {
+            return false;
+        }
         if self.standing.stranded.term != term {
             let phase = if self.fragments.is_accepted() { Phase::Elected } else { Phase::Recovering(0) };
             self.standing.stranded = Stranded { term, phase, ..Stranded::default() };
