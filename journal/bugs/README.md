@@ -621,6 +621,8 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [One burst of listings failed everybody's listing and feed](burst-of-listings-filled-the-scan-queue.md)
 - [`"expect": null` bought without a condition](expect-null-dropped-the-condition.md)
 - [A body that was cut short was `invalid`, which libraries take for final](cut-short-body-was-invalid.md)
+- [A node that could not reach the identity provider refused a new key's tokens for 15 s](dark-provider-refused-a-new-key.md)
+- [HTTP/2's reset streams were in no account, and small frames could hide behind a long one](reset-streams-were-in-no-account.md)
 - [A call that timed out behind the outbox left no trace in its session](waiting-call-left-no-trace.md)
 - [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
 - [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)

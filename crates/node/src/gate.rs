@@ -6,7 +6,9 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue};
 use axum::response::Response;
-use trellis_api::Error;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use trellis_api::{Error, ErrorCode};
 
 use crate::admission::Lease;
 use crate::errors;
@@ -51,7 +53,15 @@ impl Gate {
         response.headers_mut().insert(CLUSTER_HEADER, self.cluster.clone());
     }
 
-    /// See [`crate::listener::Service::unix_millis`].
+    /// If the request's token fits none of the identity provider's keys at hand, a wait for newer ones.
+    pub fn await_keys(&self, request: &Request, arrival: &Arrival) -> Option<BoxFuture<'static, ()>> {
+        let signer = self.node.signer.as_ref()?;
+        let provider = signer.provider().filter(|it| it.is_current() == Some(false))?;
+        let refusal = guard::admit(signer, arrival.verified(), self.unix_millis()?, request).err()?;
+        (refusal.code() == ErrorCode::NoReplica).then(|| crate::provider_keys::await_fetch(provider).boxed())
+    }
+
+    /// The time by which credentials expire, if the node takes any.
     pub fn unix_millis(&self) -> Option<u64> {
         self.node.signer.is_some().then(|| self.node.clock().wall_micros / 1000)
     }

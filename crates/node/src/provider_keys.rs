@@ -10,8 +10,9 @@ use trellis_storage::DataFolder;
 /// The URL on a line, since another provider's keys must not count, and then the JWKS.
 const FILE: &str = "provider-keys";
 const REFRESH_EVERY: Duration = Duration::from_secs(300);
-/// Anyone can ask for a refresh, with a token that fits no key.
-const MIN_PAUSE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Well within a client's timeout, so that it can still ask another node.
+const MAX_WAIT: Duration = Duration::from_secs(2);
 
 pub fn keep_fresh(provider: Arc<Provider>, folder: Arc<DataFolder>) -> Result<()> {
     let heading = format!("{}\n", provider.jwks_url()).into_bytes();
@@ -22,7 +23,7 @@ pub fn keep_fresh(provider: Arc<Provider>, folder: Arc<DataFolder>) -> Result<()
     let source = provider.clone();
     let mut refresh = move || {
         let fetched = source.fetch_keys().and_then(|jwks| Ok((source.take_keys(&jwks)?, jwks)));
-        source.set_current(fetched.is_ok());
+        source.note_fetch(fetched.is_ok());
         let (keys, jwks) = fetched?;
         let contents = [&*heading, &jwks].concat();
         if contents != saved {
@@ -50,9 +51,18 @@ pub fn keep_fresh(provider: Arc<Provider>, folder: Arc<DataFolder>) -> Result<()
                     _ => {}
                 }
                 (due, is_failing) = (Instant::now() + REFRESH_EVERY, refreshed.is_err());
+                std::thread::sleep(Provider::MIN_PAUSE);
             }
-            std::thread::sleep(MIN_PAUSE);
+            std::thread::sleep(LOOK_EVERY);
         }
     })?;
     Ok(())
+}
+
+/// Waits for the fetch that a token has asked for, unless the last one failed.
+pub async fn await_fetch(provider: &Provider) {
+    let deadline = Instant::now() + MAX_WAIT;
+    while provider.is_current() == Some(false) && Instant::now() < deadline {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
 }

@@ -282,6 +282,10 @@ impl Signer {
         Self { provider, ..self }
     }
 
+    pub fn provider(&self) -> Option<&Provider> {
+        self.provider.as_deref()
+    }
+
     pub fn obeying(self, withdrawals: Option<Arc<Withdrawals>>) -> Self {
         Self { withdrawals, ..self }
     }

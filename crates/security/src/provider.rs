@@ -1,12 +1,13 @@
 //! An identity provider's tokens, checked against the public keys that it publishes as a JWKS (RFC 7517).
 //!
-//! No request waits for the provider: tokens are checked against the keys at hand, and whoever holds a [`Provider`]
-//! keeps those fresh. Like the signing key, a provider can grant only `read` and `write` under prefixes.
+//! Tokens are checked against the keys at hand, and whoever holds a [`Provider`] keeps those fresh. A token that fits
+//! none is called bad only just after a fetch.
+//! Like the signing key, a provider can grant only `read` and `write` under prefixes.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -41,11 +42,14 @@ pub struct Provider {
     /// Grants refer to these weakly, so a key that is dropped ends them.
     keys: RwLock<Vec<Arc<ProviderKey>>>,
     is_refresh_wanted: AtomicBool,
-    /// Whether the latest fetch brought a set. If not, a key that it lacks may well be published.
-    is_current: AtomicBool,
+    /// When the latest fetch ended, if it brought a set.
+    fetched: Mutex<Option<Instant>>,
 }
 
 impl Provider {
+    /// Between two fetches. Anyone can ask for one, with a token that fits no key.
+    pub const MIN_PAUSE: Duration = Duration::from_secs(5);
+
     /// It has no keys yet.
     pub fn new(settings: ProviderSettings) -> Result<Self> {
         ensure!(
@@ -56,7 +60,7 @@ impl Provider {
             settings,
             keys: RwLock::default(),
             is_refresh_wanted: false.into(),
-            is_current: false.into(),
+            fetched: Mutex::default(),
         };
         provider.endpoint()?;
         Ok(provider)
@@ -101,8 +105,13 @@ impl Provider {
         Ok(keys.len())
     }
 
-    pub fn set_current(&self, is_current: bool) {
-        self.is_current.store(is_current, SeqCst);
+    pub fn note_fetch(&self, has_succeeded: bool) {
+        *self.fetched.lock().expect("nothing panics while holding it") = has_succeeded.then(Instant::now);
+    }
+
+    /// If not, a key that it lacks may well be published. `None` if the latest fetch has failed.
+    pub fn is_current(&self) -> Option<bool> {
+        self.fetched.lock().expect("nothing panics while holding it").map(|at| at.elapsed() < Self::MIN_PAUSE)
     }
 
     pub fn want_refresh(&self) {
@@ -139,9 +148,10 @@ impl Provider {
 
     /// Several keys may share a `kid`, and a token that has none may be any key's.
     fn signer_of(&self, token: &SignedToken) -> Result<SignedBy, BadCredential> {
+        let is_current = self.is_current() == Some(true);
         let keys = self.keys.read().expect("nothing panics while holding it");
         let mut named = keys.iter().filter(|key| key.is_named_by(token)).peekable();
-        let reason = match (self.is_current.load(SeqCst), named.peek()) {
+        let reason = match (is_current, named.peek()) {
             (false, _) => BadCredential::ProviderAway,
             (true, None) => BadCredential::UnknownKey,
             (true, Some(_)) => BadCredential::NotGenuine,

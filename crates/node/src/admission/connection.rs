@@ -33,6 +33,13 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// pool, and the household's other sockets may win every turn.
 const MAX_PAUSE_BETWEEN_CALLS: Duration = Duration::from_secs(1);
 
+/// For how long HTTP/2 remembers a stream that the node has reset.
+const RESET_LIFE: Duration = Duration::from_secs(5);
+/// With more of those, a gateway is as much to blame for its first household's memory as any connection.
+const MAX_RESETS_OF_GATEWAY: usize = 4096;
+/// More end any connection, since one charge counts for no more than a part of the pool.
+const MAX_RESETS: usize = 1 << 16;
+
 /// Why the node ended a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Closure {
@@ -78,7 +85,11 @@ struct State {
     input: usize,
     last_read: Duration,
     open_calls: usize,
+    /// The most that were open at once, with those that HTTP/2 still remembered.
     max_open_calls: usize,
+    /// Calls that ended before their bodies did: since `resets_since`, and in as long before that.
+    resets: [usize; 2],
+    resets_since: Duration,
     idle_since: Duration,
     unsent_pieces: usize,
     /// Since when a piece has waited with none taken.
@@ -114,6 +125,8 @@ impl Connection {
                 last_read: now,
                 open_calls: 0,
                 max_open_calls: 0,
+                resets: [0; 2],
+                resets_since: now,
                 idle_since: now,
                 unsent_pieces: 0,
                 stalled_since: None,
@@ -177,10 +190,16 @@ impl Connection {
         let mut state = self.lock();
         let (delay, was_stranger) = (state.pause(now), state.stranger.is_some());
         state.charge_intake(cost::CALL, now);
+        if now >= state.resets_since + RESET_LIFE {
+            (state.resets, state.resets_since) = ([0, state.resets[0]], now);
+        }
+        let resets = state.resets[0] + state.resets[1];
         // A gateway that reads its answers is not to blame for what its first household does elsewhere.
-        if state.account.is_far_over() && (!state.is_gateway || state.unsent_pieces > 0) {
+        if state.account.is_far_over()
+            && (!state.is_gateway || state.unsent_pieces > 0 || resets > MAX_RESETS_OF_GATEWAY)
+        {
             state.ends.get_or_insert(Closure::Unread);
-        } else if !delay.is_zero() && !state.account.may_keep_waiting(head_bytes > 0) {
+        } else if resets > MAX_RESETS || !delay.is_zero() && !state.account.may_keep_waiting(head_bytes > 0) {
             state.ends.get_or_insert(Closure::Talkative);
         }
         if state.ends.is_some() {
@@ -188,8 +207,8 @@ impl Connection {
             return None;
         }
         state.open_calls += 1;
-        if state.open_calls > state.max_open_calls {
-            state.max_open_calls = state.open_calls;
+        if state.open_calls + resets > state.max_open_calls {
+            state.max_open_calls = state.open_calls + resets;
             state.charge_memory();
         }
         let charge = (state.account.clone(), state.account.hold(cost::REFUSAL_BYTES + head_bytes));
@@ -200,6 +219,11 @@ impl Connection {
             charge: Mutex::new(charge),
             lease: OnceLock::new(),
         })
+    }
+
+    /// A call has ended before its body did.
+    pub fn note_reset(&self) {
+        self.lock().resets[0] += 1;
     }
 
     /// The account for a call that shows this household's credential, or none that is good.
@@ -561,6 +585,20 @@ mod tests {
         }
         drop(connection);
         assert_eq!(admission.usage().bytes, 0);
+    }
+
+    #[test]
+    fn streams_that_were_reset_are_charged_while_they_are_remembered() {
+        let admission = admission();
+        let gateway = connect(&admission);
+        drop([show(&gateway, "smiths"), show(&gateway, "joneses")]);
+        let refuse = |now| gateway.open_call(0, now).map(|_| gateway.note_reset());
+        for seconds in 0..100 {
+            (0..100).for_each(|_| refuse(START + seconds * SECOND).unwrap());
+        }
+        assert!(admission.usage().bytes <= cost::CONNECTION_BYTES + 1001 * cost::CALL_SLOT_BYTES);
+        let flood = (0..1 << 21).map_while(|_| refuse(START + 100 * SECOND)).count();
+        assert!(flood * cost::CALL_SLOT_BYTES < Budget::EXAMPLE.bytes, "{flood}");
     }
 
     #[test]

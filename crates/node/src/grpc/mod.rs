@@ -92,8 +92,8 @@ pub fn service(node: Arc<Node>) -> anyhow::Result<Arc<dyn Service>> {
 }
 
 impl Service for Grpc {
-    fn unix_millis(&self) -> Option<u64> {
-        self.gate.unix_millis()
+    fn gate(&self) -> Option<&Gate> {
+        Some(&self.gate)
     }
 
     fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response> {

@@ -8,6 +8,7 @@
 //! requests, so there a pipeline that waits goes on reading, into memory that its household pays for.
 //!
 //! So does one whose frames are small, as a generated client's are. HTTP/2 ends the whole connection if some 8,000 of those wait.
+//! The frames that it has taken need not be like those that follow, so any pipeline that waits reads a little ahead.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -77,9 +78,14 @@ impl Chunks {
         polled
     }
 
-    /// Takes what waits in HTTP/2, if its frames are small or if `takes_all`.
-    fn read_ahead(&mut self, context: &mut Context, takes_all: bool) -> Result<(), Overload> {
-        while (takes_all || self.shortfall > 0)
+    /// Takes what waits in HTTP/2, if its frames are small or if `takes_all`. It takes `sample_bytes` in any case.
+    fn read_ahead(
+        &mut self,
+        context: &mut Context,
+        takes_all: bool,
+        sample_bytes: usize,
+    ) -> Result<(), Overload> {
+        while (takes_all || self.shortfall > 0 || self.read_ahead_memory.bytes() < sample_bytes)
             && let Poll::Ready(Some(chunk)) = self.poll_body(context)
         {
             let has_room =
@@ -127,8 +133,13 @@ impl Pileup {
     pub async fn during<T>(&self, wait: impl Future<Output = T>) -> Result<T, Overload> {
         let mut wait = pin!(wait);
         let mut wait = poll_fn(|context| {
-            lock(&self.chunks).read_ahead(context, false)?;
-            wait.as_mut().poll(context).map(Ok)
+            let polled = wait.as_mut().poll(context);
+            lock(&self.chunks).read_ahead(
+                context,
+                false,
+                if polled.is_pending() { JOINED_BYTES } else { 0 },
+            )?;
+            polled.map(Ok)
         });
         if let Some(at_once) = (&mut wait).now_or_never() {
             return at_once;
@@ -141,7 +152,7 @@ impl Pileup {
             let mut chunks = lock(&self.chunks);
             chunks.kept_bytes += more;
             if self.call.is_on_gateway() {
-                chunks.read_ahead(&mut Context::from_waker(Waker::noop()), true)?;
+                chunks.read_ahead(&mut Context::from_waker(Waker::noop()), true, 0)?;
             }
             let excess = chunks.kept_bytes.saturating_sub(WINDOW_BYTES as usize);
             memory.resize(excess.min(MAX_BYTES));
@@ -155,4 +166,23 @@ impl Pileup {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn small_frames_that_follow_a_long_one_do_not_wait_in_http() {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use crate::admission::{Admission, Budget};
+
+    let connection = Admission::new(Budget::EXAMPLE).connect([10, 0, 0, 1].into(), Duration::ZERO);
+    let call = Arc::new(connection.open_call(0, Duration::ZERO).unwrap());
+    static TAKEN: AtomicUsize = AtomicUsize::new(0);
+    let frames = stream::iter([16_384].into_iter().chain([20; 9000])).map(|length| {
+        TAKEN.fetch_add(1, Relaxed);
+        Ok::<_, std::convert::Infallible>(vec![0; length])
+    });
+    let (pileup, body) = Pileup::of(Body::from_stream(frames), call, Account::exempt());
+    body.into_data_stream().next().await.unwrap().unwrap();
+    pileup.during(tokio::task::yield_now()).await.unwrap();
+    assert_eq!(TAKEN.load(Relaxed), 9001);
 }

@@ -66,8 +66,8 @@ pub fn service(node: Arc<Node>) -> Arc<dyn Service> {
 }
 
 impl Service for Http {
-    fn unix_millis(&self) -> Option<u64> {
-        self.gate.unix_millis()
+    fn gate(&self) -> Option<&Gate> {
+        Some(&self.gate)
     }
 
     fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response> {

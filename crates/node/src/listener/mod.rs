@@ -5,6 +5,7 @@
 mod body;
 mod closing;
 mod cork;
+mod request_body;
 mod sips;
 mod socket;
 mod usher;
@@ -34,11 +35,13 @@ use trellis_api::Overload;
 use self::body::ChargedBody;
 pub use self::closing::{Closer, Closing};
 use self::cork::Cork;
+use self::request_body::RequestBody;
 use self::sips::Sips;
 use self::socket::ChargedSocket;
 pub use self::usher::Threads;
 use self::usher::{CallExecutor, Usher};
 use crate::admission::{Account, Admission, Connection, Fate, HouseholdId, OpenCall, cost};
+use crate::gate::Gate;
 use crate::guard::Verified;
 use crate::tls::TlsAcceptor;
 use crate::worker::uptime;
@@ -67,8 +70,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Stream for T {}
 pub trait Service: Send + Sync {
     fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response>;
 
-    /// The time by which its credentials expire. `None` if it takes none.
-    fn unix_millis(&self) -> Option<u64> {
+    /// What judges its credentials, if it takes any.
+    fn gate(&self) -> Option<&Gate> {
         None
     }
 }
@@ -194,7 +197,10 @@ impl Listener {
                         drain.notify_one()
                     },
                 }
-                self.service.unix_millis().inspect(|time| connection.review_leases(uptime(), *time));
+                self.service
+                    .gate()
+                    .and_then(Gate::unix_millis)
+                    .inspect(|time| connection.review_leases(uptime(), *time));
                 match connection.fate(uptime()) {
                     Fate::Stays => continue,
                     Fate::Drains(closure) => verdict = Some(closure),
@@ -219,13 +225,21 @@ impl Listener {
         let answer = service_fn(|request: Request<Incoming>| {
             let (client, head_bytes) = (client.clone(), head_bytes(&request));
             let call = usher.connection.open_call(head_bytes, uptime()).map(Arc::new);
+            let is_http1 = request.version() < Version::HTTP_2;
+            let request = request.map(|body| match is_http1 {
+                true => Body::new(body),
+                false => Body::new(RequestBody { body, connection: usher.connection.clone() }),
+            });
             async move {
                 let arrival = Arrival { call: call.ok_or(ErrorKind::ConnectionAborted)?, client, head_bytes };
                 if !arrival.call.delay().is_zero() {
                     let _ = Box::pin(timeout(arrival.call.delay(), arrival.call.excused())).await;
                 }
-                let is_http1 = request.version() < Version::HTTP_2;
-                let mut response = arrival.client.service.answer(request.map(Body::new), &arrival).await;
+                let service = &arrival.client.service;
+                if let Some(keys) = service.gate().and_then(|gate| gate.await_keys(&request, &arrival)) {
+                    keys.await;
+                }
+                let mut response = service.answer(request, &arrival).await;
                 // Unlike a look at its value, this takes no lock.
                 if is_http1 && arrival.client.closing.has_changed().unwrap_or(true) {
                     response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
