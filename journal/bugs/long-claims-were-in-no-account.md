@@ -8,6 +8,6 @@ Found by a model testing the node's guards.
 
 **Fix.** Its bytes are priced as an edit's are. From 1 KiB they count among what waits for other regions, and a long one needs headroom.
 
-**Test.** `ingress-03`.
+**Test.** `ingress-03`, and the floods of every kind of call in `attacks/floods.rs`.
 
 **Cost.** A household's allowance has room for about 450 such calls a second, and no longer 5,000.

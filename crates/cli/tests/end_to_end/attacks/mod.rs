@@ -2,6 +2,7 @@
 //!
 //! What the attacks do to the neighbour's latency is for `cargo run --release -p trellis --example attacks`.
 
+mod floods;
 mod plans;
 mod siege;
 mod wire;

@@ -60,7 +60,7 @@ impl Outcome {
 }
 
 impl Siege<'_> {
-    fn mint(&self, what: &[&str]) -> Result<String> {
+    pub fn mint(&self, what: &[&str]) -> Result<String> {
         let secret = self.cluster.dir().join("secret").display().to_string();
         let minted = self.cluster.run(&[&["credential"], what, &["--secret-file", &secret]].concat())?;
         ensure!(minted.status.success(), "{minted:?}");

@@ -74,7 +74,7 @@ impl Port {
 pub struct Http2 {
     requests: SendRequest<Bytes>,
     address: SocketAddr,
-    credential: Option<String>,
+    pub credential: Option<String>,
 }
 
 pub type Call = (ResponseFuture, SendStream<Bytes>);
