@@ -627,6 +627,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
 - [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)
 - [Some adds of a long item carried every origin](adds-carried-every-origin.md)
+- [A full disk kept its expired outcomes](full-disk-kept-its-expired-outcomes.md)
 - [Corruption in a shard that a node had left made it refuse `vouch`](corruption-in-a-left-shard-refused-a-vouch.md)
 - [The simulator misjudged which time the regions had shown](simulator-misjudged-a-regions-vote.md)
 - [Concurrent rescues left a session unable to call](concurrent-rescues-wedged-a-session.md)
