@@ -86,6 +86,7 @@ These twelve, in this order, explain most of the design.
 | [waiting-beside-one-harmed-disk](waiting-beside-one-harmed-disk.md) | Waiting for an operator beside one harmed disk |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
+| [grants-for-reads](grants-for-reads.md) | No read of a list, its old ids or its outcomes without a grant of bytes |
 | [long-lists](long-lists.md) | Writing a large object as a patch, inside the store |
 | [noting-the-last-edits](noting-the-last-edits.md) | Telling that a hole has taken a shard's last edits, or may have |
 | [unreadable-is-not-lost](unreadable-is-not-lost.md) | Stopping at a read error, unless peers have all that was stored |

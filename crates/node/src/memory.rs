@@ -16,6 +16,8 @@ pub struct Memory {
     /// With their edit ids, and the changes that may have to be sent again. A burst can take a quarter more.
     pub objects: usize,
     pub store: usize,
+    /// For each of the four lanes of reads of the store, until the workers have taken in the results.
+    pub reads: usize,
     /// Their connections, calls, watches and answers.
     pub clients: usize,
     pub queues: QueueLimits,
@@ -63,6 +65,7 @@ impl Memory {
         Self {
             objects: (spare / 3).max(bytes / 6),
             store: bytes / 8,
+            reads: bytes / 32,
             clients: (spare / 7 * 3).max(MIN_BYTES_FOR_CLIENTS),
             queues: QueueLimits::within(spare / workers),
             raft_entries: (spare / 8).max(MIN_LOG_BYTES),

@@ -2,7 +2,7 @@
 //! large objects.
 //!
 //! Each kind of job has threads of its own: a checkpoint or a scan never delays the read of a cold list.
-//! The queues are bounded by the hosts, which limit how many jobs they have out.
+//! The queues are bounded by the hosts, which grant bytes to reads, and limit how many other jobs they have out.
 
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};

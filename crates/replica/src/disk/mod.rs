@@ -11,4 +11,5 @@ pub mod digest;
 pub mod id_blocks;
 pub mod job;
 pub mod pace;
+pub mod read;
 pub mod record;

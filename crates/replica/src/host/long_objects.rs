@@ -207,13 +207,17 @@ impl LongObjects {
         self.budget.max(2 * MAX_OBJECT_BYTES)
     }
 
+    pub fn is_full(&self) -> bool {
+        self.on_node().long_bytes > self.room()
+    }
+
     /// Whether a client may have an object of so many stored bytes read in.
     pub fn has_room_for(&self, stored_bytes: usize) -> bool {
         let (node, room) = (self.on_node(), self.room());
         let is_modest = stored_bytes < (room / node.long_objects.max(1)).max(LONG_OBJECT_BYTES / 2);
         let may_pass_ceiling = stored_bytes >= LONG_OBJECT_BYTES / 2
             && self.is_at_ceiling(stored_bytes.saturating_mul(MAX_EXPANSION));
-        node.long_bytes <= room || is_modest && !may_pass_ceiling
+        !self.is_full() || is_modest && !may_pass_ceiling
     }
 
     /// Those that should leave memory, the least recently used first. The last one that was used may stay.

@@ -55,6 +55,7 @@ fn a_clients_object_is_read_ahead_of_the_replay_which_goes_on_as_objects_arrive(
     use trellis_mesh::{Clock, NodeId};
 
     use crate::disk::job::{JobResult, Loaded, Work};
+    use crate::disk::read::Read;
     use crate::object::task::Task;
     use crate::rig::{ME, Rig};
     use crate::{Action, Done, Output, Request, Tenant, Ticket};
@@ -69,7 +70,8 @@ fn a_clients_object_is_read_ahead_of_the_replay_which_goes_on_as_objects_arrive(
     let loads = |host: &mut Host<List>, unread: &mut Vec<Key>| {
         let mut out = Output::default();
         host.flush(&mut out);
-        let of_job = |work| if let Work::Load(keys) = work { keys } else { Default::default() };
+        let of_job =
+            |work| if let Work::Read(Read::Load(keys), _) = work { keys } else { Default::default() };
         let keys: Vec<Key> = out.jobs.into_iter().flat_map(|job| of_job(job.work)).collect();
         unread.retain(|key| !keys.contains(key));
         keys
@@ -82,7 +84,8 @@ fn a_clients_object_is_read_ahead_of_the_replay_which_goes_on_as_objects_arrive(
     assert_eq!(loads(&mut host, &mut unread), [key]);
     while !reading.is_empty() {
         let rows = reading.into_iter().map(|key| (key, Loaded::Sound(None))).collect();
-        host.finished(Done { shard: id, result: JobResult::Loaded(rows), holes: Vec::new() });
+        let (holes, grant, unread_rows) = Default::default();
+        host.finished(Done { shard: id, result: JobResult::Loaded(rows), holes, grant, unread: unread_rows });
         reading = loads(&mut host, &mut unread);
         assert!(reading.len() <= 10);
     }

@@ -7,7 +7,7 @@ use crate::object::task::Task;
 use crate::rig::{ME, Rig};
 
 /// Of a cluster with one region, so that its shards can settle and doze.
-fn lone_host(shards: u32) -> Host<List> {
+pub(super) fn lone_host(shards: u32) -> Host<List> {
     let settings = Rig::new(Tenant::founder(ME)).cx.settings;
     let settings = Settings { regions: 1, founder: true, cache_bytes: 1 << 30, ..settings };
     let mut host = Host::new(settings, Clock::default());
@@ -26,14 +26,15 @@ fn run_tick(host: &mut Host<List>) {
     out.log.iter().for_each(|(batch, _)| host.synced(*batch));
     host.release(&mut out);
     for job in out.jobs {
-        let result = match job.work {
-            Work::Load(keys) => {
-                JobResult::Loaded(keys.into_iter().map(|key| (key, Loaded::Sound(None))).collect())
-            }
-            Work::Checkpoint { .. } => JobResult::Checkpointed,
+        let (result, grant) = match job.work {
+            Work::Read(Read::Load(keys), grant) => (
+                JobResult::Loaded(keys.into_iter().map(|key| (key, Loaded::Sound(None))).collect()),
+                Some(grant),
+            ),
+            Work::Checkpoint { .. } => (JobResult::Checkpointed, None),
             _ => continue,
         };
-        host.finished(Done { shard: job.shard, result, holes: Vec::new() });
+        host.finished(Done { shard: job.shard, result, holes: Vec::new(), grant, unread: Vec::new() });
     }
 }
 
@@ -53,7 +54,7 @@ fn quiet_shards_free_a_crowded_log_as_fast_as_the_pace_allows() {
                 shard.cache.loaded(cx, id, &key, Loaded::Sound(None)).unwrap();
                 shard.cache.lists.dirty.push_back(key);
             }
-            shard.finished(cx, JobResult::Freed);
+            shard.finished(cx, JobResult::Nothing);
         });
     }
     (0..160).for_each(|_| run_tick(&mut host));

@@ -14,8 +14,9 @@ use trellis_lattice::{Key, Object};
 use super::long_reads;
 use super::slot::Head;
 use super::visit::Visit;
-use crate::disk::job::{Job, Work};
+use crate::disk::read::Read;
 use crate::host::context::REQUEST_LIFE;
+use crate::host::grants::SHORT_BYTES;
 use crate::{IdTimes, Outcome, RequestId, receipts};
 
 /// Outcomes are stored this much longer than their ids count, so a request that was in time at its
@@ -138,7 +139,7 @@ enum Lookup {
 impl Lookups {
     fn found(&mut self, id: RequestId, through: u64, outcome: Option<Box<Outcome>>, now: Duration) {
         if let Some(lookup) = self.by_id.get_mut(&id) {
-            if outcome.as_ref().is_some_and(|outcome| outcome.bytes.len() > long_reads::SHORT_BYTES) {
+            if outcome.as_ref().is_some_and(|outcome| outcome.bytes.len() > SHORT_BYTES) {
                 self.long.push_back((now, id));
             }
             *lookup = outcome.map_or(Lookup::AbsentThrough(through), Lookup::Found);
@@ -201,12 +202,12 @@ impl<O: Object> Visit<'_, O> {
         if rank(id) > stored_newest_id || through == 0 {
             return Recorded::No;
         }
-        let (key, now, mut max_bytes) = (self.slot.key.clone(), self.cx.now(), Some(long_reads::SHORT_BYTES));
+        let (key, now, mut known_bytes) = (self.slot.key.clone(), self.cx.now(), None);
         let erased = self.slot.head.erased;
         let lookups = &mut self.slot.busy().lookups;
         match lookups.by_id.get(&id) {
             Some(Lookup::Long(bytes)) if self.cx.long_reads.try_begin(&key, id, *bytes, now) => {
-                max_bytes = None
+                known_bytes = Some(*bytes)
             }
             Some(Lookup::Searching | Lookup::Long(_)) => return Recorded::NotKnownYet,
             Some(Lookup::Found(outcome)) => {
@@ -221,8 +222,7 @@ impl<O: Object> Visit<'_, O> {
         }
         lookups.by_id.insert(id, Lookup::Searching);
         self.cx.counters.outcome_lookups += 1;
-        let work = Work::Find { key, id, through, max_bytes };
-        self.cx.outbox.run(Job { shard: self.replica.id, work });
+        self.cx.read(self.replica.id, Read::Find { key, id, through }, known_bytes);
         Recorded::NotKnownYet
     }
 }

@@ -10,8 +10,6 @@ use trellis_lattice::Key;
 use crate::RequestId;
 use crate::host::context::REQUEST_LIFE;
 
-/// A search that reads no more than this needs no turn.
-pub const SHORT_BYTES: usize = 64 << 10;
 /// How long a long outcome is kept for those who wait for it.
 pub const KEPT_FOR: Duration = Duration::from_millis(20);
 /// No further read begins while this much is under way or kept.

@@ -15,7 +15,7 @@ use super::task::{Replay, Task};
 use crate::Action;
 use crate::claims::entry::Entry;
 use crate::disk::id_blocks::{BlockChange, Blocks};
-use crate::disk::job::{Job, Work};
+use crate::disk::read::Read;
 use crate::host::context::Context;
 use crate::replica::Replica;
 use crate::replication::stream::Change;
@@ -194,7 +194,8 @@ impl<O: Object> Shard<O> {
         if std::mem::replace(&mut slot.old_ids.boundary, READING) != READING {
             let blocks = slot.old_ids.blocks().expect("a whole list takes any task");
             cx.counters.old_ids_read += 1;
-            cx.outbox.run(Job { shard: self.replica.id, work: Work::ReadIds(key.clone(), blocks) });
+            let bytes = slot.object.spilled_ids().map(Spilled::restored_bytes);
+            cx.read(self.replica.id, Read::Ids(key.clone(), blocks), Some(bytes.unwrap_or(0)));
         }
         self.cache.park_for_ids(cx, key, task);
     }

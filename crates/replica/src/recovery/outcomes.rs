@@ -30,7 +30,7 @@ use crate::{IdTimes, Limits, RequestId, Seat, Seats, ShardId};
 /// A longer stretch without rows is not tried against a hole's fingerprints position by position.
 const MAX_TRIED_POSITIONS: u64 = 1 << 22;
 /// Most lists have an outcome or two. A scan for those would read hundreds of other lists' outcomes, in every run.
-const MAX_READ_SINGLY: u64 = 8;
+pub const MAX_READ_SINGLY: u64 = 8;
 const MAX_ASKED_AT_ONCE: usize = 1024;
 /// A page that took longer was probably held up by a fault, and says little about the next.
 const MAX_PAGE_TIME: Duration = Duration::from_secs(5);

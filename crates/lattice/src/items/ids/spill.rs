@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{DAY_MILLIS, Ids, Lists, MAX_MILLIS, day_of};
+use super::{DAY_MILLIS, Ids, Lists, MAX_MILLIS, Mark, Whole, day_of};
 use crate::bounds::{MAX_MARKED_IDS, MAX_STRETCHES, MAX_WHOLE_IDS};
 use crate::items::Items;
 use crate::items::delta::for_each_item;
@@ -83,6 +83,11 @@ impl Spilled {
 
     pub(super) fn heap_bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&self.pending_expiries[..])
+    }
+
+    /// The memory that the ids take once they are restored.
+    pub fn restored_bytes(&self) -> usize {
+        self.summary.whole as usize * size_of::<Whole>() + self.summary.marked as usize * size_of::<Mark>()
     }
 
     pub(super) fn note_expiry(&mut self, first_day: u32) {
