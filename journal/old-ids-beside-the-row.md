@@ -30,7 +30,7 @@ A checkpoint spills once a list has 128 ids that are two minutes old. Only forma
 - **Digests cannot see a lost block.** The row has a hash of the ids. A list that finds it wrong starts from nothing, as if its row were lost, but keeps its unagreed edits as waiting changes, and its row [as a spare](spare-rows.md).
 - **Ids expire by the day, so every list in use would load at midnight.** Rounding the cut's day would have changed answers. Instead a thin list notes the days,
   and replays them when it is next whole, at the latest after seven days and a part of one that differs by list. The ids then are exactly those of a list that never spilled.
-- **A backup scans rows as of one moment, and reads blocks later.** So a replaced block is not deleted, but written once more with a time of expiry.
+- **A backup scans rows as of one moment, and reads blocks later.** So a replaced block is not deleted, but written once more with a time of expiry. That [filled disks](bugs/late-edits-filled-the-disk.md), and a backup now reads both from a snapshot.
 - The first list of harmless tasks lacked the replicas' routine comparison. Every seed passed, but a story showed that it made each busy list whole once a minute.
 - The hash is a sum, so a list that was whole only for a catch-up can tell that its blocks still hold, and writes none.
 

@@ -628,6 +628,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)
 - [Some adds of a long item carried every origin](adds-carried-every-origin.md)
 - [A full disk kept its expired outcomes](full-disk-kept-its-expired-outcomes.md)
+- [Late edits filled the disk with copies of old ids](late-edits-filled-the-disk.md)
 - [Long lists were read all at once](long-lists-were-read-all-at-once.md)
 - [A node at its memory limit was killed at every start](node-was-killed-at-every-start.md)
 - [Old ids were read all at once](old-ids-were-read-all-at-once.md)

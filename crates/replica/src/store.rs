@@ -99,6 +99,11 @@ pub struct Scrubbed {
 /// Is shown the key and value of one row after another, until it breaks.
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
+/// See [`Store::snapshot`].
+pub trait ScanRemains<E>: Fn(Table, Range<&[u8]>, Visitor) -> Result<Vec<Hole>, E> {}
+
+impl<E, F: Fn(Table, Range<&[u8]>, Visitor) -> Result<Vec<Hole>, E>> ScanRemains<E> for F {}
+
 /// Only a read that may wait for the disk can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WouldBlock;
@@ -148,6 +153,12 @@ pub trait Store {
         range: Range<&[u8]>,
         visit: Visitor,
     ) -> Result<Vec<Hole>, Self::Error>;
+
+    /// Gives a [`scan_remains`](Self::scan_remains) of the shard as it is now, whatever is written later.
+    /// A store that is never written while it is read can keep this default.
+    fn snapshot(&self, _shard: u32) -> impl ScanRemains<Self::Error> {
+        move |table, range: Range<&[u8]>, visit: Visitor| self.scan_remains(table, range, visit)
+    }
 
     /// Of all shards, as far as they are known without reading any rows.
     fn holes(&self) -> Vec<Hole>;

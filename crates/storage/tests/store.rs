@@ -408,6 +408,26 @@ fn rows_that_never_expire_stay_and_hold_up_no_outcome() {
 }
 
 #[test]
+fn a_snapshot_keeps_its_rows_through_writes_and_rewrites() {
+    let it = Fixture::new(0);
+    let write = |time: u64| {
+        let value = Some(time.to_be_bytes().into());
+        it.store.write(vec![Row { table: Table::Outcomes, key: key(0, 1), value }]).unwrap();
+    };
+    write(LASTING);
+    let (snapshot, mut values) = (it.store.snapshot(0), Vec::new());
+    write(50);
+    it.store.expire_outcomes(0, IdTimes::of(0..60));
+    it.store.tidy().unwrap();
+    assert!(contents(&it.store).unwrap().is_empty());
+    let holes = snapshot(Table::Outcomes, EVERYTHING, &mut |_, value| {
+        values.push(value.to_vec());
+        ControlFlow::Continue(())
+    });
+    assert!(holes.unwrap().is_empty() && values == [LASTING.to_be_bytes()]);
+}
+
+#[test]
 fn one_shards_horizon_drops_no_outcome_of_another() {
     let mut it = Fixture::new(0);
     (0..2).for_each(|shard| it.fill(Table::Outcomes, shard, 0..10, Some(&99u64.to_be_bytes())));

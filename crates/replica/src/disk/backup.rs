@@ -30,7 +30,7 @@ use crate::recovery::losses::{Horizon, LossDetails, Losses};
 use crate::recovery::rejoin::DiskState;
 use crate::replication::baseline::BaselineId;
 use crate::shard::Shard;
-use crate::store::{Row, Store, Table};
+use crate::store::{Row, ScanRemains, Store, Table};
 use crate::{Frontier, IdTimes, ShardId, wire};
 
 /// How far one replica had come at some moment.
@@ -141,27 +141,36 @@ fn read_base<S: Store>(store: &S, shard: ShardId) -> Result<Option<Base>, S::Err
         .map(|row| wire::decode(&row).unwrap_or_else(tombstone)))
 }
 
-/// Shows `take` the objects of one checkpoint, each with that checkpoint's state.
+/// Shows `take` the objects of one checkpoint, each with that checkpoint's state, and with its old ids. It gets no row
+/// if some of those are lost.
 ///
 /// A scan sees the store as it was when the scan began. A later state would claim edits that those objects lack, and an
 /// earlier one would not cover what they have retired.
 fn scan_checkpoint<S: Store>(
     store: &S,
     shard: ShardId,
-    mut take: impl FnMut(Option<&State>, Key, &[u8]) -> ControlFlow<()>,
+    mut take: impl FnMut(Option<&State>, Key, Option<&[u8]>) -> ControlFlow<()>,
 ) -> Result<(), S::Error> {
     let (first, end) = (object_key(shard, &[]), object_key(ShardId(shard.0 + 1), &[]));
     let generation = |base: &Option<Base>| base.as_ref().map(|it| it.generation);
     loop {
         let (base, mut is_unchanged) = (read_base(store, shard)?, None);
+        let (snapshot, mut failure) = (store.snapshot(shard.0), Ok(()));
         store.scan(Table::Objects, &first..&end, false, &mut |key, row| {
             let check = || read_base(store, shard).map(|now| generation(&now) == generation(&base));
             let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
-            match is_unchanged.get_or_insert_with(check) {
-                Ok(true) => take(base.as_ref().and_then(|it| it.state.as_ref()), key, row),
-                _ => ControlFlow::Break(()),
+            if !matches!(is_unchanged.get_or_insert_with(check), Ok(true)) {
+                return ControlFlow::Break(());
+            }
+            match whole_row(&snapshot, shard, &key, row) {
+                Ok(row) => take(base.as_ref().and_then(|it| it.state.as_ref()), key, row.as_deref()),
+                Err(error) => {
+                    failure = Err(error);
+                    ControlFlow::Break(())
+                }
             }
         })?;
+        failure?;
         if is_unchanged.unwrap_or(Ok(true))? {
             return Ok(());
         }
@@ -169,15 +178,15 @@ fn scan_checkpoint<S: Store>(
 }
 
 /// With its old ids. None if some of those are lost.
-fn whole_row<'a, S: Store>(
-    store: &S,
+fn whole_row<'a, E>(
+    scan: &impl ScanRemains<E>,
     shard: ShardId,
     key: &Key,
     row: &'a [u8],
-) -> Result<Option<Cow<'a, [u8]>>, S::Error> {
+) -> Result<Option<Cow<'a, [u8]>>, E> {
     let bytes = decode_row(row).map_or(&[][..], |(_, object)| object);
     let Some((mut object, blocks)) = decode_if_thin(key, bytes) else { return Ok(Some(row.into())) };
-    Ok(make_whole(store, (shard, key), &mut object, Some(blocks))?.ok().map(|()| {
+    Ok(make_whole(scan, (shard, key), &mut object, Some(blocks))?.ok().map(|()| {
         let mut whole = row[..row.len() - bytes.len()].to_vec();
         object.encode(&mut whole);
         whole.into()
@@ -228,18 +237,10 @@ pub fn export<S: Store>(
         }
         take(Item::Object(key, head, object))
     };
-    let mut failure = Ok(());
     scan_checkpoint(store, shard, |state, key, row| {
-        flow = match whole_row(store, shard, &key, row) {
-            Ok(Some(row)) => take_object(state, key, &row),
-            other => {
-                failure = other.map(drop);
-                ControlFlow::Break(())
-            }
-        };
+        flow = row.map_or(ControlFlow::Break(()), |row| take_object(state, key, row));
         flow
     })?;
-    failure?;
     if flow.is_continue() {
         store.scan(Table::Outcomes, &first..&end, false, &mut |key, value| {
             let Some(name) = outcome_owner(key) else { return flow };

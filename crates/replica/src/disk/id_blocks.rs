@@ -2,7 +2,8 @@
 //!
 //! They lie among the outcomes, after those of all objects and before the feed, so no search for an outcome meets them. Like
 //! those, each begins with the time by which it expires. A block that is in use never does. One that a list has replaced is
-//! *retired*: it expires as an outcome of that time would, so a backup that began earlier still finds the blocks of its rows.
+//! *retired*: an empty one takes its place, and expires as an outcome of that time would. So whoever reads a row and its blocks
+//! while checkpoints go on needs a [snapshot](Store::snapshot).
 
 use std::ops::{ControlFlow, Range};
 
@@ -12,7 +13,7 @@ use trellis_lattice::{AnyObject, Key, Malformed, Object, Spilled};
 use super::job::object_key;
 use crate::ShardId;
 use crate::recovery::remains::Remains;
-use crate::store::{Hole, LASTING, Row, Store, Table};
+use crate::store::{Hole, LASTING, Row, ScanRemains, Store, Table};
 
 /// No name has this length.
 const MARK: [u8; 2] = [0xff, 0xfe];
@@ -45,18 +46,18 @@ impl Blocks {
     }
 
     /// Those that are left. The list can tell whether they are its own, so one beneath a hole is as good as any.
-    pub fn read<S: Store>(
+    pub fn read<E>(
         &self,
-        store: &S,
+        scan: &impl ScanRemains<E>,
         shard: ShardId,
         key: &Key,
         holes: &mut Vec<Hole>,
-    ) -> Result<Vec<Bytes>, S::Error> {
+    ) -> Result<Vec<Bytes>, E> {
         let stored = self.count.saturating_sub(self.unstored.is_some().into());
         let (keys, mut blocks) =
             (block_key(shard, key, self.series, 0)..block_key(shard, key, self.series, stored), Vec::new());
         if stored > 0 {
-            holes.extend(store.scan_remains(Table::Outcomes, &keys.start..&keys.end, &mut |_, value| {
+            holes.extend(scan(Table::Outcomes, &keys.start..&keys.end, &mut |_, value| {
                 blocks.extend(value.get(NEVER.len()..).map(Bytes::copy_from_slice));
                 ControlFlow::Continue(())
             })?);
@@ -67,14 +68,14 @@ impl Blocks {
 }
 
 /// For a copy that leaves the replica. The inner error says that some of its ids are lost.
-pub fn make_whole<S: Store>(
-    store: &S,
+pub fn make_whole<E>(
+    scan: &impl ScanRemains<E>,
     (shard, key): (ShardId, &Key),
     object: &mut impl Object,
     blocks: Option<Blocks>,
-) -> Result<Result<(), Malformed>, S::Error> {
+) -> Result<Result<(), Malformed>, E> {
     let Some(blocks) = blocks else { return Ok(Ok(())) };
-    let blocks = blocks.read(store, shard, key, &mut Vec::new())?;
+    let blocks = blocks.read(scan, shard, key, &mut Vec::new())?;
     Ok(object.restore_ids(&mut blocks.iter().map(|it| &it[..])))
 }
 
@@ -123,9 +124,7 @@ impl BlockChange {
                 &keys.start..&keys.end,
                 &mut |key, value| {
                     rows.extend(
-                        value
-                            .strip_prefix(&NEVER)
-                            .map(|block| row(key.into(), &unix_millis.to_be_bytes(), block)),
+                        value.starts_with(&NEVER).then(|| row(key.into(), &unix_millis.to_be_bytes(), &[])),
                     );
                     ControlFlow::Continue(())
                 },
@@ -155,4 +154,14 @@ pub fn lists_hit_by<S: Store>(holes: &[Hole], remains: &mut Remains<S>) -> Resul
         })?;
     }
     Ok(hit)
+}
+
+#[test]
+fn a_retired_block_leaves_no_copy_of_its_ids() {
+    let outcome = [&NEVER[..], &[7; 100_000]].concat().into();
+    let (store, mut rows) = (crate::host::grants::tests::Alike { row: Bytes::new(), outcome }, Vec::new());
+    BlockChange::RETIRE
+        .add_rows(&store, (ShardId(0), &Key::new('l', "long")), 5, &mut rows, &mut Vec::new())
+        .unwrap();
+    assert!(matches!(&rows[..], [Row { value: Some(value), .. }] if *value == 5u64.to_be_bytes()));
 }

@@ -60,7 +60,7 @@ impl Read {
                 JobResult::Loaded(rows)
             }
             Self::Ids(key, asked) => {
-                let blocks = asked.read(store, shard, &key, holes)?;
+                let blocks = asked.read(&store.snapshot(shard.0), shard, &key, holes)?;
                 JobResult::IdsRead(key, asked, blocks)
             }
             Self::Find { key, id, through } => {

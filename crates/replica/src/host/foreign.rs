@@ -138,7 +138,9 @@ impl<O: Object> Host<O> {
             |flow: &Result<ControlFlow<()>, S::Error>| flow.as_ref().is_ok_and(|it| it.is_continue());
         let mut show_whole = |slot: &Slot<O>, has_hole: &mut bool| {
             let mut object = slot.object.clone();
-            if make_whole(store, (id, &slot.key), &mut object, slot.old_ids.blocks())?.is_err() {
+            if make_whole(&store.snapshot(id.0), (id, &slot.key), &mut object, slot.old_ids.blocks())?
+                .is_err()
+            {
                 *has_hole = true;
                 return Ok(ControlFlow::Continue(()));
             }

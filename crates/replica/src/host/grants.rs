@@ -136,4 +136,4 @@ impl Context {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

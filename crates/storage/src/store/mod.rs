@@ -42,7 +42,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use trellis_replica::IdTimes;
-use trellis_replica::store::{Hole, Row, ScrubCursor, Scrubbed, Store, Table, Visitor, WouldBlock};
+use trellis_replica::store::{
+    Hole, Row, ScanRemains, ScrubCursor, Scrubbed, Store, Table, Visitor, WouldBlock,
+};
 
 use crate::disk::{FileDisk, SharedDisk};
 use cache::Cache;
@@ -581,6 +583,18 @@ impl Store for ObjectStore {
         visit: Visitor,
     ) -> Result<Vec<Hole>, StoreError> {
         self.walk((table, range, Trust::Outdated), false, visit)
+    }
+
+    fn snapshot(&self, number: u32) -> impl ScanRemains<StoreError> {
+        let shard = self.shard(number);
+        move |table, range: Range<&[u8]>, visit: Visitor| {
+            let mut holes = Vec::new();
+            if let Some(shard) = shard.as_ref().filter(|_| !range.is_empty()) {
+                let walk = Walk { start: range.start, end: Some(range.end), ..Walk::default() };
+                let _ = shard.scan(&self.cache, (table, walk, Trust::Outdated), &mut holes, visit)?;
+            }
+            Ok(holes)
+        }
     }
 
     fn holes(&self) -> Vec<Hole> {

@@ -19,9 +19,9 @@ const SHARD: ShardId = ShardId(0);
 const MIB: usize = 1 << 20;
 
 /// Every list whose name begins with "long" has this row, and every position of any list has this outcome.
-struct Alike {
-    row: Bytes,
-    outcome: Bytes,
+pub struct Alike {
+    pub row: Bytes,
+    pub outcome: Bytes,
 }
 
 impl Alike {
