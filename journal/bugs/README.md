@@ -14,6 +14,7 @@ Each says what is left, and whether a fix for that has been tried.
 - [An old node ignores `expect` and `exact` over plain gRPC](old-node-ignores-expect.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](busy-lists-fill-memory.md)
+- [Timed claims take memory outside every budget](deadlines-outgrow-memory.md)
 - [Lost edits were reported where none was lost](false-alarm-of-lost-edits.md)
 - [A hole in one list stops a bare majority's whole shard](hole-stops-a-bare-majority.md)
 - [One edit or claim can count a much-edited item anew](one-edit-recounts-its-item.md)

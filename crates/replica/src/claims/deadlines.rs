@@ -83,3 +83,22 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 }
+
+/// See `journal/bugs/deadlines-outgrow-memory.md`.
+#[test]
+#[should_panic(expected = "deadlines are in memory")]
+fn known_issue_every_timed_claim_of_a_stored_list_takes_memory() {
+    use trellis_lattice::Key;
+
+    use crate::disk::checkpoint::{Base, State};
+
+    const DAY_MICROS: u64 = 86_400_000_000;
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    rig.cx.settings.cache_bytes = 1 << 20;
+    let deadlines = (0..100_000).map(|n| (DAY_MICROS, Key::new('l', &n.to_string()))).collect();
+    let state = Some(State { deadlines, lives: rig.replica().lives.all().to_vec(), ..State::default() });
+    let base = Base { state, ..Base::tombstone(rig.replica().id, 1, Default::default()) };
+    rig.shard.replica.restore(&mut rig.cx, base).unwrap();
+    let kept = rig.replica().deadlines.iter().count();
+    assert!(kept * size_of::<(u64, Key)>() < rig.cx.settings.cache_bytes, "{kept} deadlines are in memory");
+}
