@@ -36,11 +36,20 @@ A rescue of over 256 edits keeps its copies when the session's token changes, an
 
 `sessions-10` drives all three libraries through a gateway that holds every request and answer. It was written after the first fixes, and not before them as planned.
 On the libraries from before, 87 of 600 schedules broke a promise: 66 sessions could not read or claim, 19 removals took an unseen add, and 2 left an earlier one.
-On the mended ones it found [three kinds of missing run](bugs/runs-that-a-rescue-did-not-name.md), [the steady edits](bugs/steady-edits-outran-every-rescue.md), and [one bug that is open](bugs/own-unanswered-copy-strands-a-session.md).
+On the mended ones it found [three kinds of missing run](bugs/runs-that-a-rescue-did-not-name.md), [the steady edits](bugs/steady-edits-outran-every-rescue.md), [two faults of a second rescue](bugs/second-rescue-lacked-what-the-first-had-left.md), and [one bug that is open](bugs/own-unanswered-copy-strands-a-session.md).
 
 It draws no outbox, and leaves the limits on tokens as they are: a burst of 40 adds forces a join. It demands no read or claim in four cases:
 
 - The session has read after an answer was lost behind the cut.
 - An edit was answered since the last claim that began in quiet, and the session had edited behind the cut.
-- After a burst, the node itself says that an item is in doubt. That was about one schedule in 70, before and after.
+- After a burst, the node itself says that an item is in doubt. That was about one schedule in 70 with a cluster of format 6.
 - The machine has held a request up for 3 s, so that the library may have given it up.
+
+## The rates
+
+One process with 500 callers, three runs of 4 s each in turn, on five cores of a machine whose load was about 180. The noise is far larger than any difference. Rust was not measured.
+
+| | Before, adds a second | After | Before, µs of CPU each | After |
+|---|---|---|---|---|
+| Python | 2,894 to 3,990 | 1,977 to 5,239 | 151 to 172 | 129 to 171 |
+| TypeScript | 2,073 to 5,355 | 2,059 to 6,204 | 138 to 232 | 114 to 246 |

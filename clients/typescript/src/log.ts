@@ -24,6 +24,7 @@ export interface Answered extends Entry, Answer {
   runs: string[];
   /** What a rescue must leave covered. */
   kept: string;
+  wasResent?: boolean;
 }
 
 /** How far a rescue has come. One that has run out of time goes on from here. */
@@ -92,6 +93,11 @@ export class Log {
   noteRepeat(id: string, token: string): void {
     const first = this.#answered.get(id);
     if (first) first.runs = [...first.runs, runOf(token)].slice(-MAX_RUNS);
+  }
+
+  /** The latest agreed edits that a rescue has sent. A later edit may have seen only their first copies. */
+  get resentEarlier(): Answered[] {
+    return this.#agreed.slice(-MAX_AGREED).filter(({ edit, wasResent }) => wasResent && !this.#answered.has(edit.id));
   }
 
   /** Of its answered edits. After a rescue, a prepared edit's token may still need the first copies of agreed ones. */

@@ -85,9 +85,9 @@ export class Rescue {
       if (!done.has(old.edit.id) && this.cluster.clock.ageOf(old.edit.id) > SPREAD_MS) note(old, old.token, false);
     }
     const copied = answered.filter(({ edit }) => done.get(edit.id));
-    const left = needed(answered, removals).filter(({ edit }) => !done.has(edit.id));
+    const left = needed(answered, removals, log.unanswered.standing).filter(({ edit }) => !done.has(edit.id));
     if (left.length === 0 && copies.under !== latest) left.push(...copied.splice(-1));
-    const [resent, beside] = [new ByItem(copied), joined([latest, left.length > 0 ? await this.#runs() : ""])];
+    const [resent, beside] = [new ByItem([...log.resentEarlier, ...copied]), joined([latest, left.length > 0 ? await this.#runs() : ""])];
     const send = async (old: Answered) => ({ old, end: await this.#deliver(copyOf(old, resent, beside)).catch(asFailure) });
     while (left.length > 0) {
       let failure: Failed | undefined;
@@ -97,6 +97,7 @@ export class Rescue {
           note(old, token, true);
           if (token !== old.token) copies.under = latest;
           resent.add(old);
+          old.wasResent = true;
         } else if (end.code !== "id_expired" && !end.unixMs) {
           failure = end;
         } else if (!isReplaced(old, removals)) {

@@ -7,6 +7,7 @@ import { replaces } from "./effects.js";
 import type { Answered } from "./log.js";
 import { asForeign, editOf, isForeign, joined, needsOf, seesNothing, whole } from "./parts.js";
 import { MAX_AFTER, isAbout, itemsOf, partsOf, takes, type Part, type Sealed } from "./sealed.js";
+import type { Entry } from "./unanswered.js";
 
 export const MAX_TOGETHER = 256;
 
@@ -52,9 +53,9 @@ export function isReplaced(old: Answered, removals: ByItem): boolean {
   return takes(old.edit) === "nothing" && partsOf(old.edit).every((part) => removals.of(part.item ?? "").some((later) => takesAway(later, part)));
 }
 
-/** All but the replaced ones. A node wants those that a new copy names, so they are resent too. Their removal then names them. */
-export function needed(answered: readonly Answered[], removals: ByItem): Answered[] {
-  const ids = new Set<string>();
+/** All but the replaced ones. A node wants those that a new copy or an unanswered edit names, so they are resent too. Their removal then names them. */
+export function needed(answered: readonly Answered[], removals: ByItem, unanswered: readonly Entry[]): Answered[] {
+  const ids = new Set(unanswered.flatMap(({ edit }) => edit.after ?? []));
   for (const entry of [...answered].reverse()) {
     if (ids.has(entry.edit.id) || !isReplaced(entry, removals)) for (const id of [entry.edit.id, ...(entry.edit.after ?? [])]) ids.add(id);
   }

@@ -117,6 +117,14 @@ class Log:
         kept = dict.fromkeys([*self._kept.values(), *(it.kept for it in self._answered.values() if it.kept)])
         return [self._answered[it.edit["id"]] for it in ordered if it.edit["id"] in self._answered], list(kept)
 
+    def note_resent(self, id: str) -> None:
+        if entry := self._answered.get(id):
+            self._answered[id] = replace(entry, was_resent=True)
+
+    def resent_earlier(self) -> list[Entry]:
+        """The latest agreed edits that a rescue has sent. A later edit may have seen only their first copies."""
+        return [it for it in list(self._agreed)[-MAX_AGREED:] if it.was_resent and it.edit["id"] not in self._answered]
+
     def runs(self, was_rescued: bool) -> list[str]:
         """Of its answered edits. After a rescue, a prepared edit's token may still need the first copies of agreed ones."""
         entries = [*(list(self._agreed)[-MAX_AGREED:] if was_rescued else ()), *self._answered.values()]

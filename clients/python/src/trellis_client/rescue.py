@@ -93,10 +93,10 @@ class Rescue:
             if old.edit["id"] not in copies.done and self.cluster.clock.age_of(old.edit["id"]) > SPREAD_SECONDS:
                 copies.done[old.edit["id"]], copies.tokens[old.token] = False, None
         copied = [entry for entry in answered if copies.done.get(entry.edit["id"])]
-        left = [entry for entry in needed(answered, removals) if entry.edit["id"] not in copies.done]
+        left = [entry for entry in needed(answered, removals, log.unanswered.standing()) if entry.edit["id"] not in copies.done]
         if copied and not left and copies.under != latest:
             left = [copied.pop()]
-        resent, beside = ByItem(copied), joined([latest, await self._runs() if left else ""])
+        resent, beside = ByItem([*log.resent_earlier(), *copied]), joined([latest, await self._runs() if left else ""])
         while together := take_independent(left):
             sending = (self._deliver(copy_of(old, resent, beside)) for old in together)
             failure = None
@@ -105,6 +105,7 @@ class Rescue:
                     copies.done[old.edit["id"]], copies.tokens[token := token_of_copy(old, end["token"])] = True, None
                     copies.under = copies.under if token == old.token else latest
                     resent.add(old)
+                    log.note_resent(old.edit["id"])
                 elif not (isinstance(end, Failed) and (end.code == "id_expired" or end.unix_millis)):
                     failure = end
                 elif not is_replaced(old, removals):

@@ -68,9 +68,9 @@ def take_independent(entries: list[Entry]) -> list[Entry]:
     return found
 
 
-def needed(answered: list[Entry], removals: ByItem) -> list[Entry]:
-    """All but the replaced ones. A node wants those that a new copy names, so they are resent too. Their removal then names them."""
-    named: set[str] = set()
+def needed(answered: list[Entry], removals: ByItem, unanswered: list[Entry]) -> list[Entry]:
+    """All but the replaced ones. A node wants those that a new copy or an unanswered edit names, so they are resent too. Their removal then names them."""
+    named = {id for entry in unanswered for id in entry.edit.get("after", [])}
     found = []
     for entry in reversed(answered):
         if entry.edit["id"] in named or not is_replaced(entry, removals):

@@ -31,6 +31,7 @@ class Entry:
     """A queued edit has seen what the session had by this answer, though its token may need less."""
     kept: str = ""
     """What a rescue must leave covered."""
+    was_resent: bool = False
 
 
 class Unanswered:

@@ -69,6 +69,7 @@ pub(crate) struct Answered {
     runs: Vec<String>,
     /// A rescue must leave the token that it was sent with covered.
     keeps_its_token: bool,
+    was_resent: bool,
 }
 
 impl Entry {
@@ -112,6 +113,7 @@ impl Log {
                 saw: 0,
                 runs: Vec::new(),
                 keeps_its_token: false,
+                was_resent: false,
             });
         }
         if self.answered.len() > MAX_ANSWERED
@@ -130,6 +132,16 @@ impl Log {
             runs.extend(run_of(token));
             runs.drain(..runs.len().saturating_sub(MAX_RUNS));
         }
+    }
+
+    pub fn note_resent(&mut self, id: &str) {
+        self.index_of(id).into_iter().for_each(|at| self.answered[at].was_resent = true);
+    }
+
+    /// The latest agreed edits that a rescue has sent. A later edit may have seen only their first copies.
+    pub fn resent_earlier(&self) -> Vec<Answered> {
+        let latest = self.agreed.iter().skip(self.agreed.len().saturating_sub(MAX_AGREED));
+        latest.filter(|it| it.was_resent && !self.numbers.contains_key(it.entry.id())).cloned().collect()
     }
 
     /// Of its answered edits. After a rescue, a prepared edit's token may still need the first copies of agreed ones.

@@ -16,7 +16,7 @@ use trellis_api::request::Call;
 
 use super::delivery::deliver;
 use super::effects::is_replaced_by;
-use super::log::Answered;
+use super::log::{Answered, Entry};
 use super::unanswered::MAX_AFTER;
 use crate::clock::parse_id;
 use crate::parts::{
@@ -132,7 +132,8 @@ impl Copies {
         }
         let mut copied =
             Vec::from_iter(answered.iter().filter(|it| self.done.get(it.entry.id()) == Some(&true)));
-        let needed = needed(&answered, &removals);
+        let unanswered = Vec::from_iter(session.past.log().unanswered.standing().cloned());
+        let needed = needed(&answered, &removals, &unanswered);
         let is_left =
             |it: &&Answered| needed.contains(it.entry.id()) && !self.done.contains_key(it.entry.id());
         let mut left = Vec::from_iter(answered.iter().filter(is_left));
@@ -140,7 +141,8 @@ impl Copies {
             left.extend(copied.pop());
         }
         let runs = if left.is_empty() { String::new() } else { runs_of(session, terms).await? };
-        let (mut resent, beside) = (ByItem::of(copied), joined([latest.clone(), runs]));
+        let earlier = session.past.log().resent_earlier();
+        let (mut resent, beside) = (ByItem::of(earlier.iter().chain(copied)), joined([latest.clone(), runs]));
         while !left.is_empty() {
             let (together, mut has_failed) = (take_independent(&mut left), false);
             let sent_again = together.iter().map(|old| copy_of(old, &resent, &beside));
@@ -158,6 +160,7 @@ impl Copies {
                         }
                         self.note(old, token, true);
                         resent.add(old);
+                        session.past.log().note_resent(old.entry.id());
                     }
                     // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
                     Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
@@ -275,9 +278,11 @@ fn copy_of(old: &Answered, resent: &ByItem, latest_token: &str) -> Call {
     copy
 }
 
-/// The ids of all but the replaced ones. A node wants those that a new copy names, so they are resent too. Their removal then names them.
-fn needed<'a>(answered: &'a [Answered], removals: &ByItem) -> HashSet<&'a str> {
-    let mut needed = HashSet::new();
+/// The ids of all but the replaced ones. A node wants those that a new copy or an unanswered edit names,
+/// so they are resent too. Their removal then names them.
+fn needed<'a>(answered: &'a [Answered], removals: &ByItem, unanswered: &'a [Entry]) -> HashSet<&'a str> {
+    let mut needed =
+        HashSet::from_iter(unanswered.iter().flat_map(|it| call::after(&it.edit)).map(String::as_str));
     for old in answered.iter().rev() {
         if needed.contains(old.entry.id()) || !is_replaced(old, removals) {
             needed.insert(old.entry.id());
