@@ -1,4 +1,4 @@
-//! The bounds on what an object keeps. Passing one may cost a refusal, and never a wrong count or a dispute.
+//! The bounds on what an object or a token keeps. Passing one may cost a refusal, and never a wrong count or a dispute.
 //!
 //! No random history comes near the real values. So under `--cfg trellis_tiny` each is tiny, and each crossing is counted.
 //! The searches and the simulator then run as ever, and demand that every bound was crossed. Such a build reads and writes
@@ -73,4 +73,20 @@ bounds! {
     MAX_DEPARTED = 8, 2;
     /// A pile with more rows keeps a running total.
     MAX_SHORT_ROWS = 32, 4;
+    /// The session's own edits that a token names. The rest leave a filter, and may put an item in doubt.
+    MAX_OWN = 8, 2;
+    /// The same for those that it was shown.
+    MAX_SHOWN = 24, 2;
+    /// Of each origin, a large object keeps so many of the newest edits at hand for a token to name.
+    MAX_RECENT = 64, 2;
+    /// Of the ids that a token covers: about 220 bytes. The oldest pass for anyone's.
+    MAX_MAKERS = 32, 2;
+    /// Of a token's own edits, and of those that were made under it: each about 1 KiB at most. The oldest are blurred.
+    MAX_SPANS = 256, 2;
+    /// The items that a token has seen whole, of each source, unless the last answer was about more. The oldest are blurred.
+    MAX_SEEN_WHOLE = 32, 1;
+    /// 1 KiB at most. A token with more may be blurred for any item.
+    MAX_BLURRED_ITEMS = 256, 1;
+    /// So many of an origin's rows are looked at to see whether they are a session's own. Its next request goes on from there.
+    MAX_ROWS_PASSED = 256, 2;
 }

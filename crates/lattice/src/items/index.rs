@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use super::Items;
 use super::row::Row;
 use super::tree::{Only, Tree};
-use crate::token::{IdBound, MAX_RECENT, Makers};
+use crate::bounds::{MAX_RECENT, excess};
+use crate::token::{IdBound, Makers};
 use crate::{EditId, Origin, Recent, RecentEdits, Seen};
 
 /// Of a large object. It is made when it is first needed, and whatever drops rows drops it.
@@ -62,9 +63,7 @@ impl Index {
         }
         if let Err(at) = newest.binary_search_by_key(&row.dot, |it| it.dot) {
             newest.insert(at, row.recent(item));
-            newest
-                .drain(..newest.len().saturating_sub(MAX_RECENT))
-                .for_each(|it| makers.add(it.dot, it.maker));
+            newest.drain(..excess!(MAX_RECENT, newest.len())).for_each(|it| makers.add(it.dot, it.maker));
         }
     }
 }

@@ -9,11 +9,10 @@ use super::pile::Pile;
 use super::row::{Row, unpack};
 use super::work::ROW_READ;
 use super::{Items, Part};
+use crate::bounds::{MAX_ROWS_PASSED, crossed};
 use crate::token::{SeenWhole, Source};
 use crate::{Dot, EditId, ItemKey, Point, Rejected, Seen, Span};
 
-/// So many of an origin's rows are looked at for one request. The next goes on from there.
-const MAX_ROWS_PASSED: usize = 256;
 /// One answer in so many tells of a run. A run that is summed has hundreds that could.
 const RUN_SHARE: u64 = 8;
 
@@ -162,7 +161,9 @@ impl Items {
         {
             let span = Span { origin: last.origin, after: saw.get(last.origin), last: last.number };
             let mut dots = pile.within(span).map(|row| row.dot).enumerate().peekable();
-            while let Some((_, dot)) = dots.next_if(|(nth, dot)| *nth < MAX_ROWS_PASSED && is_own(*dot)) {
+            while let Some((_, dot)) =
+                dots.next_if(|(nth, dot)| is_own(*dot) && !crossed!(MAX_ROWS_PASSED, *nth >= MAX_ROWS_PASSED))
+            {
                 seen.add(dot);
                 passed += 1;
             }

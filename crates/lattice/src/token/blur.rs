@@ -4,11 +4,9 @@
 //! From format 6 on the token also lists the items concerned, so that no edit of another item is refused for them.
 
 use super::{ItemKey, Token};
+use crate::bounds::{MAX_BLURRED_ITEMS, excess};
 use crate::wire::{Put, Reader};
 use crate::{Malformed, Seen};
-
-/// 1 KiB at most.
-const MAX_BLURRED_ITEMS: usize = 256;
 
 /// Half of each item's key, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,7 +31,7 @@ impl BlurredItems {
         self.0.extend(halves);
         self.0.sort();
         self.0.dedup();
-        (self.0.len() <= MAX_BLURRED_ITEMS).then_some(self)
+        (excess!(MAX_BLURRED_ITEMS, self.0.len()) == 0).then_some(self)
     }
 
     pub fn clear(&mut self) {

@@ -5,11 +5,9 @@
 //! origin. An edit outside of those is surely no copy, however many edits the token covers.
 
 use super::{Extension, Recent, Token};
+use crate::bounds::excess;
 use crate::wire::{Put, Reader};
 use crate::{Dot, Malformed, Origin, RequestId, Seen, Writer};
-
-/// About 300 bytes. Beyond that, the oldest pass for anyone's.
-const MAX_MAKERS: usize = 32;
 
 /// The maker of an id. Two may share one by chance, which can only cause a needless doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,7 +124,7 @@ impl Makers {
 
     pub fn add(&mut self, dot: Dot, stretch: Stretch) {
         self.insert(dot, stretch);
-        while self.0.len() > MAX_MAKERS
+        while excess!(MAX_MAKERS, self.0.len()) > 0
             && let Some(oldest) = self.oldest_of_the_busiest_origin()
         {
             self.0.retain(|it| *it != oldest);

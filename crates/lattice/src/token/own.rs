@@ -7,16 +7,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Name;
 use super::blur::BlurredItems;
+use crate::bounds::{MAX_SEEN_WHOLE, MAX_SPANS, crossed};
 use crate::items::MAX_BATCH;
 use crate::spans::Spans;
 use crate::{Seen, Span};
 
-/// About 1 KiB at most.
-pub(super) const MAX_SPANS: usize = 256;
 /// An edit's answer adds up to so many. It must blur none for them, since a resend is bound to it.
 const SPANS_OF_AN_ANSWER: usize = 2;
-/// Of each [`Source`], unless the last answer was about more.
-const MAX_SEEN_WHOLE: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct OwnEdits {
@@ -134,8 +131,11 @@ impl OwnEdits {
     fn blur(&mut self, dropped: Dropped) {
         match dropped {
             Dropped::Item(SeenWhole { source: Source::OwnEdits, .. }) => {}
-            Dropped::Item(SeenWhole { item, seen, .. }) => self.blur_item(item, &seen),
-            Dropped::Spans(seen) if seen.is_empty() => {}
+            Dropped::Item(SeenWhole { item, seen, .. }) => {
+                crossed!(MAX_SEEN_WHOLE, true);
+                self.blur_item(item, &seen);
+            }
+            Dropped::Spans(seen) if !crossed!(MAX_SPANS, !seen.is_empty()) => {}
             Dropped::Spans(seen) => {
                 self.blurred.join(&seen);
                 self.blurred_items = None;

@@ -4,7 +4,7 @@
 //! on it keeps the dots of all the edits that were [made](super::Extension::made) under it, and lets go of one only on proof.
 
 use super::Token;
-use super::own::MAX_SPANS;
+use crate::bounds::MAX_SPANS;
 use crate::spans::Spans;
 use crate::{Dot, Span};
 

@@ -312,6 +312,9 @@ impl Replica {
 
     pub fn fresh_token(&mut self, token: Token, request: &EditRequest) -> Token {
         let mut token = self.taken_in(token);
+        if self.is_of_format_6 {
+            token.list_blurred_items();
+        }
         token.refresh(
             &self.object.taken_items(&request.edit),
             &self.frontier(),
