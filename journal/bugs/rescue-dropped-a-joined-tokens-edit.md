@@ -13,6 +13,7 @@ A resend let go of every dot that the token needed, but for those that it had re
 ## Fix
 
 No node can tell Bob's join of Ann's token from Ann's own. So a resend lets go of a made edit only on proof (`crates/lattice/src/token/rescue.rs`): the request encloses its run, or it has been resent to this replica.
+A `saw.` or `made.` part needs nothing, so its edits are not among those. They count as others' once a read has shown them.
 
 | Option | What goes wrong |
 |---|---|
@@ -23,7 +24,7 @@ No node can tell Bob's join of Ann's token from Ann's own. So a resend lets go o
 
 ## Test
 
-`tests/cases/tokens-04`, also with `NEEDS=1`, and the two tests of a rescue in `crates/lattice/tests/lattice/failovers.rs`.
+`tests/cases/tokens-04`, also with `NEEDS=1`, and the tests of a rescue in `crates/lattice/tests/lattice/failovers.rs`.
 
 ## Cost
 

@@ -20,6 +20,7 @@ From format 6 on, the token of `stale_token` also lists the items that it blurs,
 ## Test
 
 `what_stale_token_has_told_is_taken_or_refused_but_never_forgotten` and `no_batch_pushes_what_a_claim_has_told_out_of_a_token` in the lattice's tests. `tests/cases/tokens-01` and `tokens-02`.
+Under `scripts/test-tiny-bounds`, random histories cross each of a token's bounds, and demand that no answer or join forgets what `stale_token` has told.
 
 ## Cost
 

@@ -86,7 +86,7 @@ bounds! {
     /// The items that a token has seen whole, of each source, unless the last answer was about more. The oldest are blurred.
     MAX_SEEN_WHOLE = 32, 1;
     /// 1 KiB at most. A token with more may be blurred for any item.
-    MAX_BLURRED_ITEMS = 256, 1;
+    MAX_BLURRED_ITEMS = 256, 0;
     /// So many of an origin's rows are looked at to see whether they are a session's own. Its next request goes on from there.
     MAX_ROWS_PASSED = 256, 2;
 }

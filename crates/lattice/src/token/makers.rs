@@ -143,8 +143,10 @@ impl Makers {
     }
 
     fn oldest_of_the_busiest_origin(&self) -> Option<(Dot, Stretch)> {
-        let busiest = self.0.chunk_by(|a, b| a.0.origin == b.0.origin).max_by_key(|it| it.len())?;
-        busiest.iter().filter(|it| it.1 != Stretch::ANY).min_by_key(|it| it.0).copied()
+        let is_marked = |it: &&(Dot, Stretch)| it.1 != Stretch::ANY;
+        let origins = self.0.chunk_by(|a, b| a.0.origin == b.0.origin);
+        let busiest = origins.max_by_key(|it| it.iter().filter(is_marked).count())?;
+        busiest.iter().filter(is_marked).min_by_key(|it| it.0).copied()
     }
 
     pub fn join(&mut self, other: &Self) {

@@ -3,7 +3,7 @@
 //! A token cannot tell its session's edits from those of a token that it was begun with, or has joined. So from format 7
 //! on it keeps the dots of all the edits that were [made](super::Extension::made) under it, and lets go of one only on proof.
 
-use super::Token;
+use super::{Recent, Token};
 use crate::bounds::MAX_SPANS;
 use crate::spans::Spans;
 use crate::{Dot, Span};
@@ -43,6 +43,21 @@ impl Token {
         let run = self.own().and_then(|own| own.spans.around(dot));
         let number = run.map_or(dot.number, |it| it.after);
         (number > self.saw.get(dot.origin)).then_some(Dot { number, ..dot })
+    }
+
+    /// Before a read. A part that needs nothing may have seen edits that were made under another token, which the read shows.
+    pub(super) fn need_what_it_has_only_seen(&mut self, recent: &[Recent]) {
+        // A token of format 6 has neither makers nor made edits.
+        let Some(extension) = self.extension.as_ref().filter(|it| !it.makers.is_empty()) else { return };
+        let is_accounted_for = |dot: Dot| extension.made.around(dot).is_some() || extension.spread.has(dot);
+        let is_only_seen = |it: &&Recent| {
+            !self.others.has(it.dot)
+                && self.frontier.seen.has(it.dot)
+                && !is_accounted_for(it.dot)
+                && !self.named(it.name.id).and_then(|it| it.dot).is_some_and(is_accounted_for)
+        };
+        let only_seen = recent.iter().filter(is_only_seen).map(|it| it.dot).collect();
+        self.others.join(&only_seen);
     }
 
     /// The oldest spans become one. A rescue then needs the others' edits between them too.

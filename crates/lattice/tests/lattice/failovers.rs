@@ -249,6 +249,35 @@ fn a_rescue_keeps_the_edits_of_a_token_that_the_session_has_joined() {
     }
 }
 
+#[test]
+fn a_rescue_keeps_an_edit_that_a_part_had_seen_once_a_read_has_shown_it() {
+    for part in [Token::sight_only, Token::edit_only] {
+        for has_read in [false, true] {
+            let mut bob = Stranded::new();
+            bob.edit(1, false);
+            let anns = bob.edit_under(Token::default(), add("milk", 1)).1;
+            let due = if has_read { anns.frontier.seen.get(bob.east.origin) } else { 0 };
+            bob.token.join(&part(anns));
+            if has_read {
+                bob.token = bob.east.read(bob.token).unwrap();
+            }
+            bob.edit(1, false);
+            assert_eq!(bob.rescue(0, false), due);
+        }
+    }
+}
+
+#[test]
+fn a_read_of_only_its_own_edits_does_not_strand_a_session() {
+    let mut bob = Stranded::new();
+    for _ in 0..50 {
+        bob.edit(3, false);
+        bob.token = bob.east.read(bob.token).unwrap();
+    }
+    bob.edit(1, false);
+    assert_eq!(bob.rescue(0, false), 0);
+}
+
 /// What the parts of format 7 add to the bytes of a token.
 #[test]
 fn makers_and_made_edits_take_little_room() {
