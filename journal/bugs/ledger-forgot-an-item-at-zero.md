@@ -16,9 +16,11 @@ They took from the receipt, and so no longer from the adds behind the cut. A dec
 The ledger keeps such an item until an ordered operation has all its edits, and adds up the decreases that may have overtaken its others.
 After a checkout it may show from 0 to that sum. With no such decrease, or no checkout, it must still show 0. A removed item is dropped at once, as before.
 
+A run with 60 checkouts a second on 1,000 lists then showed a second way. Of two concurrent sets, a checkout bought the earlier, and a decrease that had seen only that one died with it. Such a decrease now counts towards the sum too.
+
 ## Test
 
-`a_hidden_item_returns_by_at_most_the_decreases_that_overtook_its_adds` and `a_hidden_item_is_dropped_once_its_edits_are_agreed` in `crates/bench/src/ledger/tests.rs`.
+Those that begin with `a_hidden_item` in `crates/bench/src/ledger/tests.rs`.
 
 ## Cost
 

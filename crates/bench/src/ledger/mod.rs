@@ -114,6 +114,7 @@ pub struct Item {
     has_open_decrease: bool,
     /// What those of them come to that a checkout may have without the item's earlier edits: they were sent twice, or
     /// to another replica. What one takes from the receipt, it no longer takes from the adds that the checkout lacked.
+    /// Also those that may have seen only the earlier of two concurrent sets, and die if a checkout has only that.
     overtaking: u8,
     /// Some session has seen edits of it by a `stale_token`, and perhaps by no read.
     was_refreshed: bool,
@@ -421,7 +422,8 @@ impl Ledger {
             (item.has_open_decrease, item.overtaking) = (false, 0);
         } else if takes_away {
             item.has_open_decrease = true;
-            if manner.repeated || !item.source.is_heard(Heard::Replica(source)) {
+            let may_see_a_rival_set = item.has_leftovers && !token_saw_all;
+            if may_see_a_rival_set || manner.repeated || !item.source.is_heard(Heard::Replica(source)) {
                 item.note_overtaking((item.quantity - quantity).into());
             }
         }

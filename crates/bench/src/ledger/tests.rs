@@ -389,6 +389,30 @@ fn a_hidden_item_returns_by_at_most_the_decreases_that_overtook_its_adds() {
     }
 }
 
+/// Bob's set has not seen Ann's, and her decrease may not have seen his.
+#[test]
+fn a_hidden_item_returns_by_a_decrease_that_died_with_the_earlier_of_two_sets() {
+    for (is_refreshed, most) in [(false, 2), (true, 0)] {
+        let may_show = |quantity: &i64| {
+            let mut story = Story::new(0);
+            let serial = story.add(1);
+            for (session, quantity, replaces, is_refreshed) in [
+                (ANN, 5, true, false),
+                (BOB, 6, true, false),
+                (CAT, 2, false, true),
+                (ANN, 0, false, is_refreshed),
+            ] {
+                let edit =
+                    story.ledger.send(Intent::Edit { serial, quantity, replaces }, session, Past::NONE);
+                let manner = Manner { repeated: false, refreshed_by: is_refreshed.then_some(HERE) };
+                story.ledger.edited(&edit, HERE, manner);
+            }
+            story.reads(CAT, HERE, &Vec::from_iter((*quantity > 0).then_some((serial, *quantity))), 1)
+        };
+        assert_eq!(Vec::from_iter((0..10).filter(may_show)), Vec::from_iter(0..=most));
+    }
+}
+
 #[test]
 fn a_hidden_item_is_dropped_once_its_edits_are_agreed() {
     let mut story = Story::new(0);
