@@ -572,6 +572,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [A session's concurrent adds made its own token too old](concurrent-adds-made-their-token-too-old.md)
 - [A rescue dropped the edits of a joined token](rescue-dropped-a-joined-tokens-edit.md)
 - [The benchmark's ledger forgot an item that decreases had hidden](ledger-forgot-an-item-at-zero.md)
+- [One session's rescue stranded the next](one-rescue-stranded-the-next.md)
 - [A rescue mistook whose edits the session had read](rescue-mistook-whose-edits-it-had-read.md)
 - [A retry at a lagging node was answered as a first copy](retry-was-answered-as-a-first-copy.md)
 - [Rust's feed waited at a paused node, past its deadline](rust-feed-waited-at-a-paused-node.md)

@@ -29,5 +29,6 @@ A `saw.` or `made.` part needs nothing, so its edits are not among those. They c
 ## Cost
 
 - An edit's answer has no more bytes if it is the session's only edit that may not have spread. Otherwise it has about 8, and 2 to 4 for each interruption by another's edit.
-- A token keeps 256 such spans. A session whose edits behind a cut were interrupted more often needs the edits between the oldest, and stays stranded until the cut heals. It used to be rescued.
+- A token keeps 256 such spans. A session whose edits behind a cut were interrupted more often needs the edits between the oldest, and stays stranded until the cut heals. It used to be rescued, and a model testing this fix reported that (`known_issue_a_rescue_lets_go`).
+  Two ways out were tried on paper. A count or a sum of hashes of the melted edits does not survive a join of concurrent answers. Letting go of the melted span whenever the enclosed runs reach it brings the wrong answer back.
 - A client that encloses no runs must resend every edit, in order, to one node. If that node forgets the list meanwhile, the client must send them once more.

@@ -8,8 +8,11 @@ use crate::bounds::MAX_SPANS;
 use crate::spans::Spans;
 use crate::{Dot, Span};
 
+/// Enough for sixteen tokens that are full. Beyond that all are forgotten, so that the next resends find room.
+const MAX_RESENT_RUNS: usize = 4096;
+
 /// The runs of the first copies whose edits were sent again to one replica of an object. It has a copy of each.
-/// If it forgets some, a session that does not enclose its runs must only send those edits once more.
+/// If it forgets them, a session that does not enclose its runs must only send those edits once more.
 #[derive(Clone, Default)]
 pub struct ResentRuns(Spans);
 
@@ -19,6 +22,9 @@ impl Token {
     /// Those were `resent` here, or `answered` encloses their runs. So it must for an edit that a list has shown before
     /// its answer came, since that passes for another's.
     pub fn let_go_of_copies(&mut self, answered: &Self, resent: &mut ResentRuns) {
+        if resent.0.iter().nth(MAX_RESENT_RUNS).is_some() {
+            *resent = ResentRuns::default();
+        }
         resent.0.extend(answered.extension.iter().flat_map(|it| it.run.iter()));
         let mut needed = self.frontier.seen.clone();
         needed.retain(|dot| !answered.frontier.seen.has(dot));
@@ -35,7 +41,6 @@ impl Token {
             extension.made.extend(left);
         }
         self.frontier.seen = needed;
-        let _forgotten = resent.0.keep_newest(MAX_SPANS);
     }
 
     /// Of a join of [runs](Self::run_only): the last dot up to this one that may be another's edit.

@@ -218,6 +218,24 @@ fn a_rescue_lets_go_of_the_edits_that_it_sends_again_or_names_and_of_unread_ones
     }
 }
 
+/// The later edits are sent first, and in the end the replica has more runs than it remembers.
+#[test]
+fn no_rescue_keeps_another_session_stranded() {
+    let mut all = Stranded::new();
+    let sessions = Vec::from_iter((0..22).map(|_| {
+        all.token = Token::default();
+        all.edit(200, true);
+        std::mem::take(&mut all.resends)
+    }));
+    let tries = sessions.into_iter().rev().map(|resends| {
+        (1..=2).find(|_| {
+            all.resends.clone_from(&resends);
+            all.rescue(0, false) == 0
+        })
+    });
+    assert_eq!(Vec::from_iter(tries), [vec![Some(1); 20], vec![Some(2), Some(1)]].concat());
+}
+
 #[test]
 #[should_panic(expected = "it stays stranded")]
 fn known_issue_a_rescue_lets_go_of_edits_that_were_interrupted_over_256_times() {
