@@ -86,7 +86,7 @@ pub fn who_answered(asked: &Result<Answer, NoAnswer>) -> Option<&Introduction> {
 }
 
 /// A later format may only add fields at the end of this and of a question, since they pass between any two builds.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Answer {
     pub from: Introduction,
     /// If the asker has none, or an older one of the same cluster.
@@ -108,6 +108,36 @@ pub struct Answer {
     /// See [`Reception::probation_left`]. It follows the reply, where an older build neither writes nor reads it.
     #[serde(skip)]
     pub probation_left: Option<Duration>,
+}
+
+/// The fixtures of each format hold these words, so they have only what the reply itself encodes.
+impl std::fmt::Debug for Answer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self {
+            from,
+            map,
+            found,
+            in_reach,
+            has_seen_twin,
+            since_entry,
+            is_founding,
+            has_settled,
+            vacancy,
+            probation_left: _,
+        } = self;
+        formatter
+            .debug_struct("Answer")
+            .field("from", from)
+            .field("map", map)
+            .field("found", found)
+            .field("in_reach", in_reach)
+            .field("has_seen_twin", has_seen_twin)
+            .field("since_entry", since_entry)
+            .field("is_founding", is_founding)
+            .field("has_settled", has_settled)
+            .field("vacancy", vacancy)
+            .finish()
+    }
 }
 
 impl Answer {
