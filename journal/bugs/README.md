@@ -7,6 +7,12 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 
 Each says what is left, and whether a fix for that has been tried.
 
+- [After an accepted loss, a lost operation ran again from a stale log](lost-operation-ran-again-from-a-stale-log.md)
+- [A leader behind a relay took and ended no timed claims](relayed-leader-had-no-clocks.md)
+- [A catch-up stood still on a disk that was a third empty](catch-up-stood-still-for-the-log.md)
+- [An overloaded node stayed behind after one pause](overloaded-node-stayed-behind.md)
+- [A refill made its source shed its own clients](refill-made-its-source-shed.md)
+- [A door that was busy with tokens shed nothing](busy-door-shed-nothing.md)
 - [A session that has read its own unanswered copy stays stranded](own-unanswered-copy-strands-a-session.md)
 - [One session's failover closed a list at the majority](failover-closed-a-list.md)
 - [A counter was disputed by any repeat of an id that a node had made, and then counted it twice](counter-forgot-the-ids-of-nodes.md)

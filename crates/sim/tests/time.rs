@@ -64,3 +64,28 @@ fn a_receipt_outlasts_its_id_and_reaches_an_emptied_disk() {
     ",
     );
 }
+
+/// Clocks are read only over direct links, and a pause drops the readings that it had.
+#[test]
+#[should_panic(expected = "claim milk for 20")]
+fn known_issue_a_relayed_leader_that_has_paused_takes_timed_claims() {
+    tell(
+        "
+        with two nodes a region
+        with 1 shards
+        ann@east add milk 2  -> ok
+        ann@east add tea 1   -> ok
+        cut west from central north south east central-2 north-2 south-2 east-2
+        wait 3000
+        pause west
+        wait 3000
+        mend west
+        cut west from central north south east central-2 north-2 south-2 east-2
+        wait 5000
+        elect west
+        wait 1000
+        ann@east claim tea session  -> won 1
+        ann@east claim milk for 20  -> won 2
+    ",
+    );
+}

@@ -162,3 +162,18 @@ fn only_as_many_shards_are_hurried_as_keep_the_replay_within_its_bound() {
         assert!(written <= 3 && shards.iter().sum::<usize>() <= MAX_BYTES);
     }
 }
+
+/// After a cut of a minute. A catch-up stands still for as long as this takes.
+#[test]
+#[should_panic(expected = "freed in 29 s")]
+fn known_issue_a_crowded_log_is_freed_as_fast_as_its_objects_can_be_written() {
+    let (mut pace, mut now) = (CheckpointPace::default(), Duration::ZERO);
+    pace.note_log(true, BatchId(1), BatchId(100));
+    for _ in 0..70 {
+        while !pace.allows(now) {
+            now += Duration::from_millis(25);
+        }
+        pace.note_begun(now, 2000, Duration::from_secs(60), 70);
+    }
+    assert!(now.as_secs() < 8, "freed in {} s", now.as_secs());
+}
