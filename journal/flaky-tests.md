@@ -79,6 +79,7 @@ That is [the stated wait for `vouch`](../docs/recovery.md#when-a-restarted-node-
 The cause is read from the status, and **was not reproduced**: in 224 shortened runs a node was still rejoining at that point in 20, and all of them recovered. So did ten in which the disk filled at once.
 
 The case now waits until all have rejoined, and a second reader found it as strict. It passed 12 runs, and 173 shortened ones. It was not run again without the fixes that it guards.
+[It has since been reproduced, and was a bug](bugs/full-disk-left-two-nodes-rejoining.md).
 
 ## What may still fail by chance
 
