@@ -169,6 +169,7 @@ These twelve, in this order, explain most of the design.
 | [mistakes-on-the-second-design](mistakes-on-the-second-design.md) | Four planted mistakes that no longer failed their tests, and what the fuzzers found |
 | [first-seeds-on-the-new-lattice](first-seeds-on-the-new-lattice.md) | What the simulator found when the lattice was replaced |
 | [leads](leads.md) | Suspicions from reading, or from one sighting, that no test shows yet |
+| [fixed-seeds](fixed-seeds.md) | Why CI has fixed seeds, and why five cases are run by hand |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and what excuses a bare majority |
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |

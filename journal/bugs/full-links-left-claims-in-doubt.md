@@ -45,3 +45,23 @@ The next thing to try is to offer nothing to a candidate behind a full link, and
 `stress-05:NARROWER=1` still fails, with some 500 calls in doubt.
 
 A model testing these fixes measured a further cost, in one run on each side. On full links with a checkout of 100 KB every 3 s, 24% of claims were refused, where 6% had been. The median claim on full links took 0.75 s, where it took 0.51.
+
+## Which stall does it
+
+2027-01-10. The benchmark's process is also the proxy of every link. So it and the nodes were stopped for 2 s, nine seconds into the cap. All runs had seed 1, on three cores of a busy machine.
+
+| What stands still | Calls in doubt, in each run |
+|---|---|
+| Nothing | 0, 0 |
+| The nodes and the proxy | 3 |
+| Only the proxy | 195, 228, 187 |
+| Only the proxy, without TLS | 298, 127 |
+
+So a pause of the whole machine is harmless, and one of the proxy alone fails the case every time. To the nodes, that is a cut of every link at once. Whether that is what befell the two runs above is not known.
+
+**Elections are not the whole cause.** In the run with 127, the nodes began about 900 campaigns in the 12 s after the stall, and one of them won a term. In the run with 298, 28 did.
+So "offer nothing to a candidate" would not be enough, and was not tried. Reads that wait for a fetch took up to 7 s, where they take under one, and 243 calls were repeated, where one is.
+The next thing to measure is what fills the order lane after such a cut, and how many repeats of calls in doubt are shed: from a wait of 600 ms, all are.
+`trellis_link_backlog_seconds` cannot tell, since it shows the edits' longer wait.
+
+Nothing was changed, and the case can still fail if its proxy stalls. It now has a fixed seed.
