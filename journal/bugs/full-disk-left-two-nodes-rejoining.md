@@ -3,8 +3,8 @@
 Found by CI, in one run of `disks-16`. All five nodes had restarted, and one disk then filled. Four minutes later two other nodes were still rejoining, and the shard took no claims.
 [That was taken for the stated wait for `vouch`](../flaky-tests.md#a-disk-that-filled-too-soon), and 234 more runs did not show it.
 
-**Reproduced** by giving the links unequal delays, of up to 300 ms, and filling the disk as soon as any node had rejoined. Two of 13 such runs then ended in the same state, with all five connected.
-It ended within 4 s of making room.
+**Reproduced** by giving the links unequal delays, of up to 300 ms, and filling the disk as soon as any node had rejoined. Two of 15 such runs then ended in the same state, with all five connected.
+It ended within 4 s of making room. With the fix none of 12 did, which is too few to prove anything: the story does that.
 
 **Cause.** After a restart of all, a node needs the answers of all four others, or of three that have rejoined. Two had had the full node's answer, and two had not.
 A node that cannot write dropped every `Rejoin`, since it must store the asker's new life before it answers. But here it had stored all five lives already.

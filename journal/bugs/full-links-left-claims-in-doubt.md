@@ -59,8 +59,8 @@ A model testing these fixes measured a further cost, in one run on each side. On
 
 So a pause of the whole machine is harmless, and one of the proxy alone fails the case every time. To the nodes, that is a cut of every link at once. Whether that is what befell the two runs above is not known.
 
-**Elections are not the whole cause.** In the run with 127, the nodes began about 900 campaigns in the 12 s after the stall, and one of them won a term. In the run with 298, 28 did.
-So "offer nothing to a candidate" would not be enough, and was not tried. Reads that wait for a fetch took up to 7 s, where they take under one, and 243 calls were repeated, where one is.
+**Elections are not the whole cause.** In the run with 127, the nodes began about 800 campaigns in the 12 s after the stall, and one of them won a term. In the run with 298, 28 terms were won in 17 s.
+So "offer nothing to a candidate" would not be enough, and was not tried. In the run with 187, the p99 of reads was 7 s where it is under one, and 243 calls were repeated, where one is.
 The next thing to measure is what fills the order lane after such a cut, and how many repeats of calls in doubt are shed: from a wait of 600 ms, all are.
 `trellis_link_backlog_seconds` cannot tell, since it shows the edits' longer wait.
 
