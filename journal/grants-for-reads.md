@@ -16,6 +16,19 @@ A host bounded its reads of the store by their number, and its cache by what had
 - That wait could last for ever. A shard makes no checkpoint until its replay has ended, and a leader's list may wait for a follower whose cache is full too. So a lane goes on as soon as the last list's memory is free again, and after 250 ms in any case.
 - A waiting list is not read once all its requests have been refused. It keeps one of each of the leader's chores, which come again in every tick.
 
+## Results
+
+One run of each, with a budget of 256 MiB, on two or three cores of a busy machine. The figures before are the finders'.
+
+| Load | Before | After |
+|---|---|---|
+| Timed claims on 500 lists of 800 KB end together | 360 to 740 MiB | 219 to 254 MiB |
+| Timed claims on 220 lists of 3 MB, under a limit of 512 MiB | 38 to 97 kills | No kill, but 489 MiB before the claims ended |
+| A lone node starts with those lists | 21 to 24 kills | No kill, and 87 MiB |
+| The sources of a refill with 220 receipts of 4 MiB | 340 to 440 MiB | 138 MiB. The refilling node took 286 |
+
+The peaks of 489 and 286 MiB were not traced. The cost for cold reads was not measured.
+
 ## Options that were weighed, and not built
 
 | Option | Why not |
@@ -28,6 +41,6 @@ A host bounded its reads of the store by their number, and its cache by what had
 
 - Scans, the feed's pages and repairs take no grant. Each has its own bound for a page.
 - A long list waits behind other households' long lists.
-- While nothing can leave the cache, each lane of each worker still adds four lists a second.
+- While nothing can leave the cache, each lane of each worker still adds four lists a second. A longer pause while a checkpoint is being written might lower the peak.
 - A grant goes by the stored size, and a list in memory can be several times that.
 - A household is not charged for reading old ids, and the cache counts an outcome in memory as 64 bytes.
