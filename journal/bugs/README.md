@@ -28,6 +28,7 @@ Each says what is left, and whether a fix for that has been tried.
 - [A node that left took its knowledge of a loss with it](leaving-node-erased-its-loss.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](sound-newcomers-counted-as-harmed.md)
 - [Queues of changes were bounded by a count, and a change can be a megabyte](queues-counted-long-changes-as-one.md)
+- [HTTP/2's reset streams were in no account, and small frames could hide behind a long one](reset-streams-were-in-no-account.md)
 - [Unread pipelines stopped other households on a gateway's connection](unread-pipelines-stopped-a-gateway.md)
 - [A catch-up yielded to a slow machine for as long as the load lasted](catch-up-yielded-for-ever.md)
 - [A replica that restarts behind a cut refuses old ids](restarted-replica-refuses-old-ids.md)
@@ -632,7 +633,6 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [`"expect": null` bought without a condition](expect-null-dropped-the-condition.md)
 - [A body that was cut short was `invalid`, which libraries take for final](cut-short-body-was-invalid.md)
 - [A node that could not reach the identity provider refused a new key's tokens for 15 s](dark-provider-refused-a-new-key.md)
-- [HTTP/2's reset streams were in no account, and small frames could hide behind a long one](reset-streams-were-in-no-account.md)
 - [A call that timed out behind the outbox left no trace in its session](waiting-call-left-no-trace.md)
 - [The checker demanded an edit of which every copy was destroyed](two-shown-copies-passed-for-safe.md)
 - [A leap of one monotonic clock barred new ids after a loss](monotonic-leap-barred-new-ids.md)

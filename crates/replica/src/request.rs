@@ -68,6 +68,7 @@ pub enum Action {
     FeedSince(Box<crate::FeedFrom>, std::time::Duration),
     /// As `Read`, but its view and token are empty: it only proves that all that the session covers is on this disk.
     /// No frame has it. Between nodes it is a `Read` whose asker needs no list.
+    #[serde(skip)]
     Cover,
 }
 

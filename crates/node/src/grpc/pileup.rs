@@ -168,21 +168,38 @@ impl Pileup {
     }
 }
 
-#[tokio::test]
-async fn small_frames_that_follow_a_long_one_do_not_wait_in_http() {
+#[cfg(test)]
+mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+    use super::*;
     use crate::admission::{Admission, Budget};
 
-    let connection = Admission::new(Budget::EXAMPLE).connect([10, 0, 0, 1].into(), Duration::ZERO);
-    let call = Arc::new(connection.open_call(0, Duration::ZERO).unwrap());
-    static TAKEN: AtomicUsize = AtomicUsize::new(0);
-    let frames = stream::iter([16_384].into_iter().chain([20; 9000])).map(|length| {
-        TAKEN.fetch_add(1, Relaxed);
-        Ok::<_, std::convert::Infallible>(vec![0; length])
-    });
-    let (pileup, body) = Pileup::of(Body::from_stream(frames), call, Account::exempt());
-    body.into_data_stream().next().await.unwrap().unwrap();
-    pileup.during(tokio::task::yield_now()).await.unwrap();
-    assert_eq!(TAKEN.load(Relaxed), 9001);
+    /// A pipeline takes the first of some long frames, and waits. How many of the small ones behind them stay in HTTP/2?
+    async fn small_frames_left(long_frames: usize) -> usize {
+        let connection = Admission::new(Budget::EXAMPLE).connect([10, 0, 0, 1].into(), Duration::ZERO);
+        let call = Arc::new(connection.open_call(0, Duration::ZERO).unwrap());
+        let left = Arc::new(AtomicUsize::new(9000));
+        let counted = left.clone();
+        let frames = stream::iter([vec![16_384; long_frames], vec![20; 9000]].concat()).map(move |length| {
+            counted.fetch_sub(usize::from(length == 20), Relaxed);
+            Ok::<_, std::convert::Infallible>(vec![0; length])
+        });
+        let (pileup, body) = Pileup::of(Body::from_stream(frames), call, Account::exempt());
+        body.into_data_stream().next().await.unwrap().unwrap();
+        pileup.during(tokio::task::yield_now()).await.unwrap();
+        left.load(Relaxed)
+    }
+
+    #[tokio::test]
+    async fn small_frames_that_follow_a_long_one_do_not_wait_in_http() {
+        assert_eq!(small_frames_left(1).await, 0);
+    }
+
+    /// See journal/bugs/reset-streams-were-in-no-account.md.
+    #[tokio::test]
+    #[should_panic(expected = "small frames wait")]
+    async fn known_issue_small_frames_behind_long_ones_that_wait_are_taken_too() {
+        assert_eq!(small_frames_left(2).await, 0, "small frames wait");
+    }
 }
