@@ -12,6 +12,8 @@ use crate::circumstances::{Circumstances, Side};
 use crate::history::{Attempt, Call, SyncLevel};
 use crate::{Promise, Report};
 
+/// The simulator's lists then have room for only a few items, writers and ids. See `trellis_lattice::bounds`.
+const HAS_TINY_BOUNDS: bool = cfg!(trellis_tiny);
 const MOST_ITEMS: usize = 50_000;
 /// A token names so many edits, and can tell so many more from others.
 const MIN_NAMED: usize = 8;
@@ -42,7 +44,7 @@ impl<'a> Causes<'a> {
         }
         let parts = || timeline.iter().flat_map(|(_, attempt)| attempt.call.parts());
         let items = || parts().filter_map(Call::item).collect::<HashSet<_>>();
-        let may_be_full = parts().count() >= MOST_ITEMS && items().len() >= MOST_ITEMS;
+        let may_be_full = HAS_TINY_BOUNDS || parts().count() >= MOST_ITEMS && items().len() >= MOST_ITEMS;
         Self { timeline, run, by_name, may_be_full }
     }
 
@@ -83,6 +85,7 @@ impl<'a> Causes<'a> {
             self.by_name.values().filter(|it| it.iter().any(may_count)).count()
         };
         self.is_aged(edit, edit, self.run.number_memory_us)
+            || HAS_TINY_BOUNDS && self.timeline.iter().any(|(_, other)| other.call.is_edit() && is_old(other))
             || self.under_id(edit).iter().any(|it| it.numbered.is_none()) && is_old(edit)
             || (self.run.may_write_format_4 || edit.id.is_empty() && names(&is_writers) > REMEMBERED_GAPS)
                 && self.timeline.iter().any(|(_, other)| is_higher(other) && is_old(other))
