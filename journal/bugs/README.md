@@ -83,6 +83,7 @@ Each says what is left, and whether a fix for that has been tried.
 Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone), and name code and tests that went with those.
 
 - [A full disk left two other nodes rejoining](full-disk-left-two-nodes-rejoining.md)
+- [An absence kept the text of an erased put that an old disk had taken again](absence-kept-a-late-copys-text.md)
 - [A rescue took some of its session's own copies for others' edits](runs-that-a-rescue-did-not-name.md)
 - [A session's first `remove` stayed unknown if its node died](first-remove-stayed-unknown.md)
 - [A dead node hid the others' refusal, and a misspelled option was ignored](dead-node-hid-a-refusal.md)

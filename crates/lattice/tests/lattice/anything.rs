@@ -384,7 +384,7 @@ impl History {
             retired: None,
             is_of_format_5: self.rng.random_ratio(7, 8),
             is_of_format_6: self.is_finalised,
-            is_of_format_7: false,
+            ..Entry::default()
         };
         let outcome = leader.take(&entry);
         leader.is_of_format_6 = self.is_finalised;

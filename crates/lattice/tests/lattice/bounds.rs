@@ -56,6 +56,7 @@ fn late_edits(seed: u64) -> (World, Vec<Step>) {
             }
             6 => steps.push(Step::Restart { at }),
             7 => steps.push(Step::Read { session, at }),
+            8 if r.random_ratio(1, 3) => steps.push(Step::Erase { at }),
             8 => steps.push(Step::Agree { at, checkout: r.random() }),
             9 => steps.push(Step::Resend { session, at }),
             10 => steps.push(Step::Learn { at }),

@@ -59,6 +59,28 @@ fn a_late_copy_that_cannot_count_loses_its_text() {
 }
 
 #[test]
+fn it_needs_no_collection_for_that_from_format_7_on() {
+    for (edits, writer) in [(&[PUT][..], Some(Writer(7))), (&[REMOVE], None), (&[PUT, REMOVE], None)] {
+        let requests =
+            Vec::from_iter(edits.iter().zip(1..).map(|(edit, serial)| request(serial, *edit, writer)));
+        let [mut cluster, returned] = [1, 2].map(|it| list_with(Replica::list_of_format_7, it, &requests));
+        erase_and_collect(&[0], &mut cluster);
+        let mut peer = cluster.clone();
+        cluster.plain(Edit::Add { item: "tea", quantity: 2 });
+        cluster.merge(&returned);
+        let entry = Entry { masks_late_copies: true, ..cluster.entry() };
+        for list in [&mut cluster, &mut peer] {
+            list.take(&entry);
+            list.reload();
+            assert!(!has_text(list) && list.shown().quantity("tea") == 2, "{edits:?}");
+        }
+        assert_eq!(cluster.bytes(), peer.bytes());
+        collect_on(0, &mut cluster);
+        assert!(!cluster.object.is_erasing(), "{edits:?}");
+    }
+}
+
+#[test]
 fn an_old_disk_that_has_the_erased_copy_itself_brings_nothing_back() {
     for new_list in FORMATS {
         let mut cluster = list_with(new_list, 1, &[request(1, PUT, None)]);

@@ -53,6 +53,7 @@ pub struct Entry {
     pub is_of_format_5: bool,
     pub is_of_format_6: bool,
     pub is_of_format_7: bool,
+    pub masks_late_copies: bool,
 }
 
 /// A counter shows as its item `milk`. The list's own fields have the empty item.
@@ -258,6 +259,9 @@ impl Replica {
         }
         if entry.is_of_format_7 {
             self.object.use_format_7();
+        }
+        if entry.masks_late_copies {
+            self.object.mask_late_copies();
         }
         self.have.join(self.object.seen(Point::Merged));
         let outcome = written(|out| entry.operation.iter().for_each(|it| self.object.step(it, out).unwrap()));

@@ -118,6 +118,9 @@ impl fmt::Debug for Entry {
         if flags.is_of_format_7 {
             entry.field("is_of_format_7", &true);
         }
+        if flags.masks_late_copies {
+            entry.field("masks_late_copies", &true);
+        }
         entry.field("cut", cut).field("retires", retires).field("expires_at", expires_at);
         entry.field("operations", operations).finish()
     }
@@ -137,6 +140,8 @@ pub struct Flags {
     pub is_of_format_6: bool,
     /// The same for format 7.
     pub is_of_format_7: bool,
+    /// From format 7 on. The object has been erased, and may have [late copies](Object::mask_late_copies) with its text.
+    pub masks_late_copies: bool,
 }
 
 impl TryFrom<u8> for Flags {
@@ -149,6 +154,7 @@ impl TryFrom<u8> for Flags {
             needs_its_edits: bits & 4 != 0,
             is_of_format_6: bits & 8 != 0,
             is_of_format_7: bits & 16 != 0,
+            masks_late_copies: bits & 32 != 0,
         };
         (u8::from(flags) == bits).then_some(flags).ok_or(Malformed)
     }
@@ -161,6 +167,7 @@ impl From<Flags> for u8 {
             | Self::from(flags.needs_its_edits) << 2
             | Self::from(flags.is_of_format_6) << 3
             | Self::from(flags.is_of_format_7) << 4
+            | Self::from(flags.masks_late_copies) << 5
     }
 }
 
@@ -277,6 +284,9 @@ impl Entry {
         }
         if self.flags.is_of_format_7 {
             object.use_format_7();
+        }
+        if self.flags.masks_late_copies {
+            object.mask_late_copies();
         }
         let cut = self.cut.as_ref().filter(|_| is_agreed);
         cut.inspect(|cut| object.collect(self.turn, cut));
