@@ -1,7 +1,7 @@
 //! The bounds on what an object or a token keeps. Passing one may cost a refusal, and never a wrong count or a dispute.
 //!
 //! No random history comes near the real values. So under `--cfg trellis_tiny` each is tiny, and each crossing is counted.
-//! The searches and the simulator then run as ever, and demand that every bound was crossed. Such a build reads and writes
+//! The searches and the simulator then run as ever, and the searches must cross every bound. Such a build reads and writes
 //! other bytes than a real one, so the `trellis` program refuses to compile with it.
 
 /// Gives each bound its real value and its tiny one.

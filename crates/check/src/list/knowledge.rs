@@ -192,7 +192,10 @@ impl<'a> Walk<'a> {
             ErrorCode::StaleToken => (refused.may_be_stale(), "covers all that could change the result"),
             _ => (refused.may_be_too_old(), "lacks too few edits for any to have been summed"),
         };
+        let may_hide_too_much = super::refusals::HAS_TINY_BOUNDS
+            && attempt.call.parts().iter().any(|it| matches!(it, Call::Put { .. }));
         let is_justified = is_justified
+            || may_hide_too_much
             || blurred_answers(self.timeline, self.steps, index).any(|it| refused.may_depend_on(it, code));
         report.demand(Promise::ErrorsJustified, is_justified, || {
             let givers = self.timeline.links[index].parents.iter().map(|&at| self.timeline.attempts[at]);

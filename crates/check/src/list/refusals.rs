@@ -13,7 +13,7 @@ use crate::history::{Attempt, Call, SyncLevel};
 use crate::{Promise, Report};
 
 /// The simulator's lists then have room for only a few items, writers and ids. See `trellis_lattice::bounds`.
-const HAS_TINY_BOUNDS: bool = cfg!(trellis_tiny);
+pub(super) const HAS_TINY_BOUNDS: bool = cfg!(trellis_tiny);
 const MOST_ITEMS: usize = 50_000;
 /// A token names so many edits, and can tell so many more from others.
 const MIN_NAMED: usize = 8;
