@@ -11,5 +11,6 @@ The searches also gained a cut that leaves a replica out, which they had never d
 **What it found.**
 
 - [A repeat at a replica that was left out took the edit that had replaced it](bugs/repeat-at-an-absent-replica-was-not-void.md).
+- In the fix for [false disputes](bugs/new-edit-passed-for-a-forgotten-one.md): a retirement of more origins than a list records exactly still caused one.
 - In the new rule for puts: `stale_token` for a put that was hidden by the very same text.
 - A replica that was left out, or is on an old disk, can await an edit that the others have already collected. That row then waits its 31 days, and counts for the 4,096. No count is wrong. It is left so, and the searches allow it.

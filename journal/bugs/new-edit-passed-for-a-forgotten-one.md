@@ -12,9 +12,11 @@ Status: fixed from format 7 on. It was found by a model testing edits and their 
 
 **Fix.** A row that may meet this says which edits its replica had (`items/novelty.rs`). If those include all that is no longer known exactly, it is new. No run of numbers is given up while a replica is left out.
 
+A retirement takes origins out of the vectors. The first fix looked for those among the eight that a list records exactly, and the search with tiny bounds showed that this was one more bound. Now the row has a checksum of all that had departed.
+
 **Not chosen.** To trust a note that a verified replica had found the number new. A disk that was given up can say the same of a repeat, which would then count twice.
 
-**Left.** The proof fails, and the item is disputed as before, if a retirement also overtakes the row, and takes over eight origins or is of a list that retired one before format 6.
+**Left.** The proof fails, and the item is disputed as before, if a retirement also overtakes the row, and either the list retired an origin before format 6, or over eight leave at once and the filter of departed origins has a false match for a new one.
 A replica that is still catching up from an absence in format 6 when the cluster is finalised may take the repeat of a number whose run was given up in that absence. That repeat would count again.
 
 **Test.** `bounds::in_full` in the lattice has all three at the real sizes, and the repeats that must still be disputed. The searches with tiny bounds draw them.

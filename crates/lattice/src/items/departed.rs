@@ -8,7 +8,7 @@
 //! ones. Only of an origin that the filter may have must the shard still be asked. Of those that were never retired, that is
 //! one in 900 after 25 origins, one in 13 after 100, and one in 3 after 200.
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::bounds::{MAX_DEPARTED, crossed};
 use crate::wire::{Put, Reader};
@@ -17,23 +17,32 @@ use crate::{Dot, Malformed, Origin};
 const FILTER_WORDS: usize = 8;
 const FILTER_BITS: usize = FILTER_WORDS * 64;
 const BITS_PER_ORIGIN: usize = 3;
+/// The first number of its bytes has this if the sum follows.
+const HAS_SUM: u64 = 64;
+const _: () = assert!(2 * MAX_DEPARTED + 1 < HAS_SUM as usize);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Departed {
     /// Oldest first.
     latest: Vec<Dot>,
     earlier: Option<Box<[u64; FILTER_WORDS]>>,
+    /// The sum of the [hashes](hash_of) of the last dots that have left `latest` in format 7.
+    earlier_sum: u64,
 }
 
 impl Departed {
     /// The origin leaves with all its dots up to this one.
-    pub fn note(&mut self, last: Dot) {
+    pub fn note(&mut self, last: Dot, is_of_format_7: bool) {
+        let checksum = self.checksum().wrapping_add(hash_of(last));
         self.latest.retain(|it| it.origin != last.origin);
         if crossed!(MAX_DEPARTED, self.latest.len() == MAX_DEPARTED) {
             let (oldest, filter) = (self.latest.remove(0), self.earlier.get_or_insert_default());
             bits_of(oldest.origin).for_each(|(word, bit)| filter[word] |= bit);
         }
         self.latest.push(last);
+        if is_of_format_7 {
+            self.earlier_sum = self.earlier_sum.wrapping_add(checksum.wrapping_sub(self.checksum()));
+        }
     }
 
     /// None if the record cannot tell.
@@ -46,18 +55,9 @@ impl Departed {
         if self.earlier.as_deref().is_some_and(is_in) { None } else { Some(false) }
     }
 
-    pub fn last(&self) -> Option<Origin> {
-        self.latest.last().map(|it| it.origin)
-    }
-
-    /// The last dots of those that have left since that was the [last](Self::last). None if the record cannot tell.
-    pub fn since(&self, last: Option<Origin>) -> Option<&[Dot]> {
-        match last {
-            Some(last) => {
-                self.latest.iter().position(|it| it.origin == last).map(|at| &self.latest[at + 1..])
-            }
-            None => self.earlier.is_none().then_some(&self.latest),
-        }
+    /// It grows by the [hash](hash_of) of each last dot that is noted, so it tells whether some dots are all that have left.
+    pub fn checksum(&self) -> u64 {
+        self.latest.iter().fold(self.earlier_sum, |sum, dot| sum.wrapping_add(hash_of(*dot)))
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -65,7 +65,14 @@ impl Departed {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.put_number(2 * self.latest.len() as u64 + u64::from(self.earlier.is_some()));
+        out.put_number(
+            2 * self.latest.len() as u64
+                + u64::from(self.earlier.is_some())
+                + HAS_SUM * u64::from(self.earlier_sum != 0),
+        );
+        if self.earlier_sum != 0 {
+            out.put(&self.earlier_sum.to_le_bytes());
+        }
         for last in &self.latest {
             out.put(&last.origin.0.to_le_bytes());
             out.put_number(last.number);
@@ -74,7 +81,11 @@ impl Departed {
     }
 
     pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
-        let (counts, mut record) = (reader.number_up_to(2 * MAX_DEPARTED as u64 + 1)?, Self::default());
+        let (head, mut record) = (reader.number_up_to(2 * HAS_SUM - 1)?, Self::default());
+        let counts = Some(head % HAS_SUM).filter(|it| it / 2 <= MAX_DEPARTED as u64).ok_or(Malformed)?;
+        if head >= HAS_SUM {
+            record.earlier_sum = reader.fixed()?;
+        }
         for _ in 0..counts / 2 {
             record.latest.push(Dot { origin: Origin(reader.fixed()?), number: reader.number()? });
         }
@@ -85,6 +96,10 @@ impl Departed {
         }
         Ok(record)
     }
+}
+
+pub(super) fn hash_of(last: Dot) -> u64 {
+    xxh3_64_with_seed(&last.number.to_le_bytes(), last.origin.0)
 }
 
 /// Each with the number of its word.
@@ -104,7 +119,7 @@ mod tests {
 
     fn record_of(origins: u64) -> Departed {
         let mut record = Departed::default();
-        (0..origins).for_each(|origin| record.note(dot(origin, 5)));
+        (0..origins).for_each(|origin| record.note(dot(origin, 5), true));
         record
     }
 
@@ -113,7 +128,7 @@ mod tests {
         let mut record = record_of(8);
         let asked = [dot(0, 1), dot(0, 5), dot(0, 6), dot(8, 1)];
         assert_eq!(asked.map(|it| record.has(it)), [true, true, false, false].map(Some));
-        record.note(dot(0, 6));
+        record.note(dot(0, 6), true);
         assert_eq!((record.has(dot(0, 6)), record.has(dot(1, 5))), (Some(true), Some(true)));
     }
 

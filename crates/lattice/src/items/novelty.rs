@@ -8,10 +8,11 @@
 use super::Items;
 use super::bind::Terms;
 use super::count::Context;
-use super::departed::Departed;
+use super::departed::{Departed, hash_of};
 use super::row::{Age, Row};
+use crate::points::Points;
 use crate::wire::{Put, Reader};
-use crate::{Malformed, Origin, Seen};
+use crate::{Dot, Seen};
 
 impl Items {
     /// For an edit that this replica has found to be new. Empty if no collection that has yet to come here can mistake it.
@@ -24,27 +25,30 @@ impl Items {
         };
         let mut bytes = Vec::new();
         if terms.submission.is_of_format_7 && is_at_risk() {
-            bytes.put_seen(&self.seen.merged);
-            self.retired.departed().and_then(Departed::last).inspect(|it| bytes.put(&it.0.to_le_bytes()));
+            self.seen.write(&mut bytes);
+            self.retired.departed().inspect(|it| bytes.put(&it.checksum().to_le_bytes()));
         }
         bytes
     }
 }
 
-/// What the row's replica had, and the last origin that had departed there.
-fn read(bytes: &[u8]) -> Result<(Seen, Option<Origin>), Malformed> {
-    let mut reader = Reader(bytes);
-    Ok((reader.seen()?, reader.fixed().ok().map(Origin)))
-}
-
 /// `inexact` has the edits whose ids may not be known exactly.
+///
+/// All that it reads changes only in a collection or a retirement. Both judge the rows that are not agreed anew.
 pub(super) fn is_proven(cx: Context, row: &Row, inexact: &Seen) -> bool {
-    let Ok((had, last_departed)) = read(row.binding.novelty()) else { return false };
-    let had_the_departed = || {
-        let since = cx.retired.departed().and_then(|it| it.since(last_departed));
-        since.is_some_and(|dots| dots.iter().all(|dot| had.has(*dot)))
+    let mut reader = Reader(row.binding.novelty());
+    let Ok(Points { agreed, merged: had, .. }) = Points::read(&mut reader) else { return false };
+    let checksum_then = reader.fixed().unwrap_or(0);
+    // Origins that have departed since are in no vector any more. Its replica must have agreed on each to its last dot.
+    let had_the_departed = |record: &Departed| {
+        let adds_up = |has_left: &dyn Fn(&Dot) -> bool| {
+            let left = agreed.iter().filter(Dot::is_edit).filter(has_left);
+            left.map(hash_of).fold(checksum_then, u64::wrapping_add) == record.checksum()
+        };
+        adds_up(&|dot| record.has(*dot) == Some(true))
+            || adds_up(&|dot| record.has(*dot).unwrap_or(inexact.get(dot.origin) == 0))
     };
-    let retirements = cx.seen.agreed.retirements();
-    let mut inexact = inexact.iter().filter(|dot| cx.seen.merged.get(dot.origin) > 0);
-    inexact.all(|dot| had.has(dot)) && (had.retirements() == retirements || had_the_departed())
+    had.covers(inexact)
+        && (had.retirements() == cx.seen.agreed.retirements()
+            || cx.retired.departed().is_some_and(had_the_departed))
 }
