@@ -15,6 +15,8 @@ use crate::replica::Replica;
 pub struct Leadership {
     term: u64,
     is_open: bool,
+    /// Its log is about to move, so it proposes nothing.
+    pub is_on_hold: bool,
     /// The last turn that earlier terms have given out, for each object that may not have taken it yet.
     inherited: BTreeMap<Key, u64>,
     /// No entry up to this index may be withdrawn any more.
@@ -41,7 +43,7 @@ impl Replica {
     }
 
     pub(super) fn can_propose(&self) -> bool {
-        self.is_open_leader() && !self.group.is_transferring() && !self.has_outgrown_log()
+        self.is_open_leader() && !self.group.is_transferring() && !self.leadership.is_on_hold
     }
 
     /// Whether it leads, and its objects have all that earlier terms decided.
@@ -65,7 +67,6 @@ impl Replica {
         }
         if may_open && !self.leadership.is_open {
             cx.counters.terms_led += 1;
-            self.pass_on_best_copies();
             (self.leadership.settled, self.leadership.is_open) = (self.propose(cx, &Command::Open), true);
         }
         if !self.leadership.inherited.is_empty() && self.group.has_applied_in_term() {

@@ -28,7 +28,7 @@ pub struct Outgrown {
 impl Replica {
     /// Whether it leads, and must move its log before it proposes anything.
     pub fn has_outgrown_log(&self) -> bool {
-        self.outgrown().is_some() || self.is_copied_beyond_log()
+        self.outgrown().is_some() || self.group.leading_term().is_some() && self.is_copied_beyond_log()
     }
 
     fn outgrown(&self) -> Option<Outgrown> {
