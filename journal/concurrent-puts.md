@@ -16,5 +16,8 @@ These were weighed by reasoning. Only the last was built.
 | The id's time, as the row's place | It needs no format. But places raise the list's clock, which every token carries, and one id from the far future would use the places up |
 | **The first 12 bytes of the id** | Chosen. They have the time, and the counter that many generators put after it |
 
+**The price is that a caller's clock now has a say,** which the guarantees had ruled out. A model testing the fix showed a put from a day ahead hiding later ones that had `only_seen` and no token.
+To refuse or demote an id that is ahead would go by the node's clock, so copies could again fare differently. It was not built. A put without `only_seen` is told, and one that has seen the other replaces it.
+
 **Hidden puts are kept.** One shows again if someone removes the later ones without having seen it. To drop all but the newest 256 would let a server without tokens run for ever, but would change an answer in that rare case.
 So they only stop counting against what shows, and the put that finds no room is told to come with a fresh token. That is the very put that got `too_large` before.

@@ -8,6 +8,8 @@ So they are constants in `crates/lattice/src/bounds.rs`, and `--cfg trellis_tiny
 **What is demanded.** The oracle's count, and no dispute unless a disk was harmed. A refusal for a bound is allowed only where the test's own count of writers, gaps, waits or shown fields reaches it.
 The searches also gained a cut that leaves a replica out, which they had never drawn, and histories whose ids share their milliseconds.
 
+The simulator runs so too, but not in CI. Its sessions reach neither the bound on writers nor that on waits.
+
 **What it found.**
 
 - [A repeat at a replica that was left out took the edit that had replaced it](bugs/repeat-at-an-absent-replica-was-not-void.md).

@@ -8,8 +8,10 @@ Status: narrowed from format 7 on. The rest is [a known issue](../../README.md#k
 
 **Fix.** It keeps both whole while there is that room. The repeat is then spent, and nothing is disputed.
 
+The first fix let both share one room, so 4,096 plain additions pushed out the callers' ids, which a model testing the fix showed on real nodes. Those now have 4,096 places beside.
+
 **What stays.** Beyond that room, or after 30 days, the counter cannot tell a repeat from an acknowledged addition that only that disk has. Adding 0 lets it count. A way to say that it should not would be a new call, and was not built.
 
-**Test.** `edits-37`, which no longer allows the dispute. `known_issue_adding_0` shows the rest.
+**Test.** `edits-37`, which no longer allows the dispute. It can pass without the fix, if the repeat spreads early, so `from_format_7_so_does_one_whose_id_a_node_made` has the same without a race. `known_issue_adding_0` shows the rest.
 
-**Cost.** About 11 bytes on disk for each such addition, and at most 45 KB for a counter.
+**Cost.** About 11 bytes on disk for each such addition, and at most 90 KB for a counter.

@@ -51,7 +51,8 @@ bounds! {
     MAX_RUNS = 4096, 1;
     /// Each takes about 11 bytes on disk. The oldest are cut down to marks.
     MAX_WHOLE_IDS = (1 << 18) + SPARE_WHOLE_IDS, 3;
-    /// A counter keeps ids without a writer whole while it has fewer whole ones than this.
+    /// A counter keeps ids without a writer whole while it has fewer whole ones than this. From format 7 on its callers'
+    /// have as much room again, which those that nodes made cannot use.
     SPARE_WHOLE_IDS = 1 << 12, 1;
     /// Each takes about 4 bytes on disk. The oldest leave only their times.
     MAX_MARKED_IDS = 1 << 20, 4;

@@ -221,7 +221,7 @@ impl Ids {
         {
             return Err(Malformed);
         }
-        spilled.pending_expiries.iter().for_each(|first_day| all.bound(*first_day));
+        spilled.pending_expiries.iter().for_each(|first_day| all.bound(*first_day, 0));
         all.whole.extend(&lists.whole);
         all.marked.extend(&lists.marked);
         all.whole.shrink_to_fit();
@@ -319,6 +319,7 @@ mod tests {
     use super::*;
     use crate::EditId;
     use crate::items::forgotten::Memory;
+    use crate::items::forgotten::Room;
     use crate::items::ids::Kept;
 
     fn id(millis: u64) -> EditId {
@@ -364,7 +365,7 @@ mod tests {
                     thin.ids = thin.whole().unwrap();
                 }
                 for ids in [&mut expected, &mut thin.ids] {
-                    ids.note(&noted, (day_of(now), day_of(now) + 1), what == 2);
+                    ids.note(&noted, (day_of(now), day_of(now) + 1), what == 2, Room::Bounded);
                 }
                 thin.spill(now - u64::from(what) * 30_000);
                 prop_assert_eq!(thin.whole(), Ok(expected.clone()));
@@ -387,6 +388,7 @@ mod tests {
             &Vec::from_iter((1..=30).map(|millis| (id(millis), millis, Kept::Marked))),
             (0, 0),
             false,
+            Room::Bounded,
         );
         [11, 21].into_iter().for_each(|before| thin.spill(before));
         thin.ids = thin.whole().unwrap();
@@ -404,6 +406,7 @@ mod tests {
             &[(id(10), 10, Kept::Whole), (id(20), 20, Kept::Marked), (id(40), 40, Kept::Whole)],
             (0, 0),
             false,
+            Room::Bounded,
         );
         assert!(ids.spill(None, 30, 2).is_some());
         ids.give_up_spilled();
