@@ -21,4 +21,4 @@ A replica that is still catching up from an absence in format 6 when the cluster
 
 **Test.** `bounds::in_full` in the lattice has all three at the real sizes, and the repeats that must still be disputed. The searches with tiny bounds draw them.
 
-**Cost.** A version vector in each edit whose id is over a minute old, and in each numbered edit of a list with 4,096 young rows or later gaps. It goes at the next collection. Such a row is merged by the general path.
+**Cost.** A version vector in each edit whose id is over a minute old, and in each numbered edit of a list with 4,096 young rows or later gaps. It goes at the next collection. Such a row is merged by the general path. A list from which over eight origins have departed takes 8 bytes more.

@@ -141,7 +141,7 @@ mod tests {
             let unknown = others.iter().filter(|it| it.is_none()).count();
             assert!(!others.contains(&Some(true)) && unknown <= most_unknown, "{unknown} of {origins}");
             record.write(&mut bytes);
-            assert!(bytes.len() <= 137);
+            assert!(bytes.len() <= 137 + size_of_val(&record.earlier_sum));
             assert_eq!(Departed::read(&mut Reader(&bytes)), Ok(record));
         }
     }
