@@ -16,3 +16,4 @@ The simulator runs so too, but not in CI. Its sessions reach neither the bound o
 - In the fix for [false disputes](bugs/new-edit-passed-for-a-forgotten-one.md): a retirement of more origins than a list records exactly still caused one.
 - In the new rule for puts: `stale_token` for a put that was hidden by the very same text.
 - A replica that was left out, or is on an old disk, can await an edit that the others have already collected. That row then waits its 31 days, and counts for the 4,096. No count is wrong. It is left so, and the searches allow it.
+- The oracle let a decrease take from all that any of its copies saw. A repeat under a newer token, at a replica that was left out, can come after its idle first copy is collected, and then takes nothing. The manual allows that, so the searches do too, for such an item alone.
