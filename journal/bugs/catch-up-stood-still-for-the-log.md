@@ -12,3 +12,4 @@ The checkpoints that would free the log keep their pace, which goes by how long 
 [The pace is there to protect clients](../restarts-under-load.md), so a fix should go by whether they are late.
 
 **Test.** The unit test `known_issue_a_crowded_log`, and `catch-up-08`. The case is run by hand, since it depends on the machine's speed.
+On three busy cores it passed: the catch-up was slow throughout, and its longest stand was 5 s.

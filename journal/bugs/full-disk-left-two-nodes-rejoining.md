@@ -16,4 +16,4 @@ No message or format changes, and it costs nothing.
 **Still a wait.** A disk that is full before it has stored the others' new lives answers nobody, and then none rejoins until there is room, or [a `vouch`](../../docs/recovery.md#when-a-restarted-node-cannot-rejoin).
 So `disks-16` still waits for the nodes to rejoin before it fills the disk.
 
-**Tests.** The stories `a_full_disk_answers_lives_that_it_has_stored` and `a_full_disk_answers_no_life_that_it_has_yet_to_store`.
+**Tests.** The stories `a_full_disk_answers_lives_that_it_has_stored`, which fails without the fix, and `a_full_disk_answers_no_life_that_it_has_yet_to_store`.

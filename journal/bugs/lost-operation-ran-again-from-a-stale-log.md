@@ -4,7 +4,7 @@
 
 **How it shows.** A call reaches a leader that has just been cut off, and gets `unknown`. It is sent again under its id at the majority, and gets an outcome.
 The majority's disks are then destroyed, and the loss is accepted. The id now has another outcome: a claim that was `lost` is `won`, and a checkout comes through the feed under a second stamp.
-In nine runs, 22 to 48 of 48 ids changed. If the first attempts come only once the minority refuses them, all get `id_expired`, as they should.
+In 23 runs, 22 to 48 of 48 ids changed. If the first attempts come only once the minority refuses them, all get `id_expired`, as they should.
 
 **Cause** (read; the control bears it out). The deposed leader's log ends in entries that were never committed, and that a later term had superseded.
 After the acceptance it is the best log left, so it wins the election, and `Open` commits its tail. The bar on old ids, `is_from_before_loss`, is asked only for new offers, and never for entries that are in a log already.

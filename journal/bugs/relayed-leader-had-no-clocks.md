@@ -11,5 +11,5 @@ With only its own region's vote, the leader can give a claim no start time, and 
 
 **To try.** Carry readings of clocks over relayed routes. Count a node that lacks a majority's clocks as unfit to lead, and say so in its status.
 
-**Test.** The story `known_issue_a_relayed_leader`, and `clocks-13` on real processes. The case failed in its listed words in three runs of three.
+**Test.** The story `known_issue_a_relayed_leader`, and `clocks-13` on real processes. The case failed in its listed words in four runs of four.
 It is run by hand, since it needs a shard to be handed back within 70 s. That took about 55, and a busy machine can put it off.

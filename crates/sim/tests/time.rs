@@ -86,6 +86,7 @@ fn known_issue_a_relayed_leader_that_has_paused_takes_timed_claims() {
         wait 1000
         ann@east claim tea session  -> won 1
         ann@east claim milk for 20  -> won 2
+        wait 22000
     ",
     );
 }
