@@ -8,6 +8,9 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 Each says what is left, and whether a fix for that has been tried.
 
 - [After an accepted loss, a lost operation ran again from a stale log](lost-operation-ran-again-from-a-stale-log.md)
+- [Erased text stayed in a shard with 1,024 untidy lists](late-copy-found-no-room-among-untidy-lists.md)
+- [Restarts kept erased text in the log](restarts-kept-erased-text-in-the-log.md)
+- [A restore kept the erased text of late copies](restore-kept-a-late-copys-text.md)
 - [A leader behind a relay took and ended no timed claims](relayed-leader-had-no-clocks.md)
 - [A catch-up stood still on a disk that was a third empty](catch-up-stood-still-for-the-log.md)
 - [An overloaded node stayed behind after one pause](overloaded-node-stayed-behind.md)
