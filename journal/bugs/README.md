@@ -107,6 +107,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [`sync: all` was refused with no fault, on a hot list](outdated-run-was-not-asked-again.md)
 - [After an accepted loss, new entries took indexes that replicas had passed](log-began-again-below-a-copy.md)
 - [After an accepted loss, a copy that was ahead of every log forked the shard](copy-ahead-of-every-log-forked.md)
+- [`load` exited with 0 though a rival held an item of the file](load-overlooked-a-rival-beside-an-ended-claim.md)
 - [A claim took a replaced node's word for its region](claim-heard-a-replaced-node.md)
 - [A session was called lost though an unknown heir had its edit](session-lost-by-an-outdated-map.md)
 - [A resent add was summed before the removal that had seen it was resent](resent-add-was-summed-first.md)

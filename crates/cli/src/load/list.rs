@@ -198,7 +198,7 @@ impl Loading<'_> {
                 Some(here) if here == holder => {
                     "it has another end here, and `keep` has not changed that".into()
                 }
-                _ if self.has_ended(item, spare_millis) => return None,
+                None if self.has_ended(item, spare_millis) => return None,
                 _ if holder == UNKNOWN_HOLDER => "its holder is unknown".into(),
                 Some(here) => format!("{} holds the item here", printable(here)),
                 None => "the item is not on the list".to_owned(),
