@@ -96,6 +96,7 @@ Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone
 - [On a slow link, one session's edits kept other watched lists from showing](edits-starved-a-shared-watch.md)
 - [A session that never stopped editing was never rescued for good](steady-edits-outran-every-rescue.md)
 - [A session's second rescue failed for what its first had sent or skipped](second-rescue-lacked-what-the-first-had-left.md)
+- [A Rust client whose credential was withdrawn was told `no_replica`](withdrawn-client-was-told-no-replica.md)
 - [Sending a text unordered the calls before it, and in Rust let a Refused call count](text-unordered-the-calls-before-it.md)
 - [A call that failed at a join left the order, and its repeat took later adds](call-that-failed-at-a-join-left-no-trace.md)
 - [A claim made a session forget an edit that had no answer](claim-made-a-session-forget-an-edit.md)

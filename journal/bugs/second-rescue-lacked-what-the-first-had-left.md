@@ -9,6 +9,6 @@ And a copy named only the edits of its own rescue, though its token had seen the
 
 **Fix.** A rescue also sends a removed add if an unanswered edit names it. A copy also names those of the last 256 agreed edits that a rescue has sent.
 
-**Test.** `sessions-10`, whose seeds 39 and 1720 can show the first, and 1047 the second. A seed repeats only nearly: 1047 failed 6 of 104 times before, and 0 of 104 after. Seed 39 failed 5 of 42 times, and then none.
+**Test.** `sessions-16`, by a model that found the first too. And `sessions-10`, whose seeds 39 and 1720 can show the first, and 1047 the second. A seed repeats only nearly: 1047 failed 6 of 104 times before, and 0 of 104 after. Seed 39 failed 5 of 42 times, and then none.
 
 **Cost.** A later rescue's copies have a longer `after`.
