@@ -9,6 +9,7 @@ So they are constants in `crates/lattice/src/bounds.rs`, and `--cfg trellis_tiny
 The searches also gained a cut that leaves a replica out, which they had never drawn, and histories whose ids share their milliseconds.
 
 The simulator runs so too, but not in CI. Its sessions reach neither the bound on writers nor that on waits.
+Of 250 seeds, 15 fail, and the eight that were read are for a `stale_token` that the checker finds needless. None failed so before the token's bounds were tiny, so the checker's real numbers for those are the likely cause. That has not been traced.
 
 **What it found.**
 
