@@ -8,9 +8,7 @@ One file for each bug that has been found since `861fd06`: how it showed, its ca
 Each says what is left, and whether a fix for that has been tried.
 
 - [After an accepted loss, a lost operation ran again from a stale log](lost-operation-ran-again-from-a-stale-log.md)
-- [Erased text stayed in a shard with 1,024 untidy lists](late-copy-found-no-room-among-untidy-lists.md)
 - [Restarts kept erased text in the log](restarts-kept-erased-text-in-the-log.md)
-- [A restore kept the erased text of late copies](restore-kept-a-late-copys-text.md)
 - [A leader behind a relay took and ended no timed claims](relayed-leader-had-no-clocks.md)
 - [A catch-up stood still on a disk that was a third empty](catch-up-stood-still-for-the-log.md)
 - [An overloaded node stayed behind after one pause](overloaded-node-stayed-behind.md)
@@ -87,6 +85,8 @@ Each says what is left, and whether a fix for that has been tried.
 Many were bugs of [the designs that are gone](../README.md#designs-that-are-gone), and name code and tests that went with those.
 
 - [A full disk left two other nodes rejoining](full-disk-left-two-nodes-rejoining.md)
+- [Erased text stayed in a shard with 1,024 untidy lists](late-copy-found-no-room-among-untidy-lists.md)
+- [A restore kept the erased text of late copies](restore-kept-a-late-copys-text.md)
 - [An absence kept the text of an erased put that an old disk had taken again](absence-kept-a-late-copys-text.md)
 - [A rescue took some of its session's own copies for others' edits](runs-that-a-rescue-did-not-name.md)
 - [A session's first `remove` stayed unknown if its node died](first-remove-stayed-unknown.md)

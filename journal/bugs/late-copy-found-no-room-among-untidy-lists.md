@@ -14,8 +14,14 @@ Only an entry takes the text out of a late copy. A replica asks for one if it le
 
 ## Fix
 
-None yet.
+A list that is being erased and has unagreed edits is listed beyond the bound, at every replica. A restart keeps all that were listed.
+
+An erased list with no later edit still waits for room, so its hashes can stay longer than they need to.
 
 ## Test
 
 `tests/cases/erasing-01-text-stays-among-many-untidy-lists`.
+
+## Cost
+
+Each such list takes a key in memory and in its shard's base, until it is collected. No setting bounds those.

@@ -14,8 +14,12 @@ A restore began each shard with no untidy objects, so no leader looked at a rest
 
 ## Fix
 
-None yet.
+A restore lists every object that is being erased, with no bound. A cluster that was restored before must erase such lists again.
 
 ## Test
 
 `tests/cases/erasing-03-restore-keeps-a-late-copys-text`.
+
+## Cost
+
+A key in the shard's base for each of those, until it is collected.

@@ -289,6 +289,8 @@ pub struct Founding {
     is_have_given: bool,
     unspoken: Option<(Key, Seen)>,
     deadlines: Vec<(u64, Key)>,
+    /// The objects that may hold erased text or its hashes. No edit need ever come to make a leader look at them.
+    erasing: Vec<Key>,
     /// Of a backup of format 4: how many receipts have come. The builds of that format number them so, and any of them may
     /// restore it for another seat.
     receipts: Option<u64>,
@@ -305,6 +307,7 @@ impl Founding {
             is_have_given: false,
             unspoken: None,
             deadlines: Vec::new(),
+            erasing: Vec::new(),
             receipts: (format < FORMAT_5).then_some(0),
             loss_details: LossDetails::default(),
         }
@@ -327,6 +330,9 @@ impl Founding {
                 let unspoken = self.unspoken.take().filter(|(owner, _)| *owner == key);
                 let unspoken = unspoken.map(|(_, dots)| Unspoken { dots, ..Unspoken::default() });
                 self.deadlines.extend(object.deadline().map(|it| (it, key.clone())));
+                if head.erased > 0 && object.is_erasing() && object.has_much_garbage() {
+                    self.erasing.push(key.clone());
+                }
                 let head = head.restored(self.index);
                 let mut value = Vec::new();
                 encode_row_front(&head, object.seen(Point::Merged), unspoken.as_ref(), &mut value);
@@ -378,7 +384,7 @@ impl Founding {
                     unsalvaged: Vec::new(),
                     fragments: Vec::new(),
                     fragments_end: Default::default(),
-                    untidy: Vec::new(),
+                    untidy: std::mem::take(&mut self.erasing),
                     deadlines: std::mem::take(&mut self.deadlines),
                     losses: Default::default(),
                     passed_edits: 0,

@@ -73,7 +73,7 @@ impl Replica {
         self.losses.merge(state.losses, state.loss_details);
         self.restore_hindsight(cx, &state.tail.seat_past.hindsight);
         state.deadlines.iter().for_each(|(deadline, key)| self.deadlines.set(key, Some(*deadline)));
-        state.untidy.iter().for_each(|key| _ = self.untidy.insert(key));
+        state.untidy.iter().for_each(|key| self.untidy.insert_even_if_full(key));
         self.stability.note_passed_edits(state.passed_edits);
         state.raft.seats = cx.settings.regions as u64;
         self.group.dispatched = state.raft.start.index;

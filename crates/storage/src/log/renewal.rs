@@ -10,8 +10,15 @@ use crate::disk::Disk;
 
 /// A renewal costs writing the log's size in zeros, a segment at a time. A busy log writes that much each minute anyway.
 pub(super) const RENEW_EVERY: Duration = Duration::from_secs(20 * 60);
+/// Nothing says when an earlier run last renewed the log. But the disk is busiest just after a start.
+const RENEW_AFTER_A_RESTART: Duration = Duration::from_secs(2 * 60);
 
 impl<D: Disk> Log<D> {
+    /// For a log that has just been opened.
+    pub(super) fn time_to_first_renewal(&self) -> Duration {
+        if self.written_end == 0 { RENEW_EVERY } else { RENEW_AFTER_A_RESTART }
+    }
+
     /// What has been released by now leaves the disk as soon as the rest of its segment has been too.
     /// Says whether it did: it must wait while a batch is on its way, and while the disk is full.
     pub fn renew(&mut self) -> Result<bool, LogError> {
