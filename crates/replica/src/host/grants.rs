@@ -22,6 +22,8 @@ use crate::disk::read::Read;
 pub const SHORT_BYTES: usize = 64 << 10;
 /// What fills the cache may be waiting for the very reads that it holds up. So a lane begins one this often in any case.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// The same while a checkpoint is being written. That will make room, unless the disk is full or has stalled.
+const MAX_PAUSE_FOR_CHECKPOINT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 enum Class {
@@ -128,7 +130,9 @@ impl Context {
         if is_cache_full {
             // Objects that are in use can keep it full. A read may then still take the place of the one before it.
             let (at, cached_bytes) = lane.last_begun;
-            under_way == 0 && (self.cached_bytes <= cached_bytes || self.since(at) >= MAX_PAUSE)
+            let is_storing = self.checkpoint_pace.unstored_bytes() > 0;
+            let max_pause = if is_storing { MAX_PAUSE_FOR_CHECKPOINT } else { MAX_PAUSE };
+            under_way == 0 && (self.cached_bytes <= cached_bytes || self.since(at) >= max_pause)
         } else {
             under_way == 0 || under_way + grant.bytes <= self.settings.limits.read_bytes
         }
