@@ -23,3 +23,15 @@ The core's checker raised other alarms, which its author put down to the harness
 - `libraries-04` twice got no ordered read for 20 s after a heal, on 5a63d1f7, at a load of 150.
 
 **Not tried:** two losses in a row, a loss of power during an acceptance, `copies: 2` beside a refilling region, frozen tabs, withdrawals under load, importing a blanked row, the alerts, a day-old cursor, and an interrupted migration.
+
+## Testing the fixes
+
+Two more models read the fixes and tried to break them on real processes, for 20 and 15 minutes.
+
+| Part | Finds | What held |
+|---|---|---|
+| Format 7, puts, ids, tokens, replaced nodes | Four regressions. Two are fixed: additions without ids crowded out a counter's other ids, and one rescue stranded another. Two are open: [a fast clock hides later puts](bugs/fast-clock-hides-later-puts.md), and a session that was interrupted over 256 times is not rescued | 6.5 million checks in eight records, with upgrades, rollbacks and mixed builds. 275 failovers. 104 of 110 old cases with the old libraries; `callers-19`, `merges-02` and `libraries-33` failed there and were not traced |
+| Credentials, sessions, `expect`, two copies, `load` and `import` | Three, all fixed. One was a regression: a withdrawn Rust client was told `no_replica` | 2,700 schedules, 3,676 checkouts, 1,702 edits with two copies through wiped disks, 400 loaded and 750 imported lists |
+
+**Nobody new has tested** the gathering of copies after a loss, the grants for reads, the fixes for erased text, finalising by itself, the example, or the fixes for these seven finds.
+Their leads: the feed's long poll and admin routes under an ended credential; an idle connection that now closes 20 s after its credential, which may race with a gateway; and a batch that `load` sends again under a new id after `unknown`.
