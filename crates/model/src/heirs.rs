@@ -195,7 +195,7 @@ impl Rules for Heirs {
                 let other = state.node(*voter);
                 *voter != candidate
                     && state.can_talk(candidate, *voter)
-                    && other.term <= it.term
+                    && other.term < LAST_TERM
                     && other.log <= it.log
             };
             let voters: Vec<_> = (0..SEATS).filter(would_vote).collect();
@@ -263,7 +263,8 @@ impl Rules for Heirs {
                 }
             }
             (Step::Elect(candidate, voters), _) => {
-                let term = before.node(candidate).term + 1;
+                // Refused votes have told it the highest of their terms.
+                let term = voters.with(candidate).iter().map(|it| before.node(it).term).fold(0, u8::max) + 1;
                 for voter in voters.iter() {
                     (nodes[usize::from(voter)].term, nodes[usize::from(voter)].leads) = (term, false);
                 }

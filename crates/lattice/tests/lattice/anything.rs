@@ -85,12 +85,17 @@ impl History {
             unsummed: *[0, 2, 16, 256].choose(&mut rng).unwrap(),
             ends_rounds: false,
         };
+        let list_at = match formats {
+            Formats::Six => FORMATS[1],
+            Formats::Seven => FORMATS[2],
+            _ => FORMATS[0],
+        };
         let sessions = (0..rng.random_range(1..4)).map(|writer| Session { writer, ..Session::default() });
         Self {
             sessions: sessions.collect(),
-            replicas: (1..=REPLICAS as u64).map(FORMATS[usize::from(formats == Formats::Six)]).collect(),
+            replicas: (1..=REPLICAS as u64).map(list_at).collect(),
             formats,
-            is_finalised: formats == Formats::Six,
+            is_finalised: matches!(formats, Formats::Six | Formats::Seven),
             rng,
             habits,
             requests: vec![],
@@ -384,6 +389,7 @@ impl History {
             retired: None,
             is_of_format_5: self.rng.random_ratio(7, 8),
             is_of_format_6: self.is_finalised,
+            is_of_format_7: self.formats == Formats::Seven,
             ..Entry::default()
         };
         let outcome = leader.take(&entry);

@@ -33,7 +33,7 @@ pub struct Replica {
 
 pub type NewList = fn(u64) -> Replica;
 /// Formats 5 and 6, which count decreases by different rules.
-pub const FORMATS: [NewList; 2] = [Replica::list, Replica::list_of_format_6];
+pub const FORMATS: [NewList; 3] = [Replica::list, Replica::list_of_format_6, Replica::list_of_format_7];
 
 /// A change as it travels.
 #[derive(Clone, Debug)]

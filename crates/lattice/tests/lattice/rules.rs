@@ -62,7 +62,7 @@ fn left_by_a_race(lists: &mut [Replica; 2]) -> i64 {
 
 #[test]
 fn an_item_keeps_the_replay_while_any_older_decrease_counts_in_it() {
-    let [old, new] = FORMATS;
+    let [old, new, _] = FORMATS;
     for padding in [0, 40] {
         for (formats, due) in [([old, old], 1), ([old, new], 1), ([new, old], 1), ([new, new], 2)] {
             let mut lists = race(formats, padding);

@@ -334,6 +334,7 @@ macro_rules! in_all_formats {
     ($($search:ident),*) => {
         $crate::search::in_all_formats!(format_5: Five; $($search),*);
         $crate::search::in_all_formats!(format_6: Six; $($search),*);
+        $crate::search::in_all_formats!(format_7: Seven; $($search),*);
         $crate::search::in_all_formats!(upgraded: FiveThenSix; $($search),*);
     };
     ($module:ident: $formats:ident; $($search:ident),*) => {
@@ -352,7 +353,6 @@ in_all_formats!(
     a_sessions_edits_keep_their_order_whichever_copies_a_replica_has,
     a_session_that_does_not_read_takes_its_own_edits_and_no_others
 );
-in_all_formats!(format_7: Seven; random_histories_show_what_the_oracle_says, a_session_that_does_not_read_takes_its_own_edits_and_no_others);
 in_all_formats!(upgraded_to_7: ThenSeven; random_histories_show_what_the_oracle_says);
 
 /// `HISTORIES` says how many, and `FIRST_SEED` where they begin.

@@ -567,7 +567,7 @@ fn the_repeat_of_a_decrease_that_had_no_id_takes_as_much_whatever_ids_came_befor
     let many = Vec::from_iter((NOON - 4000..NOON - 3000).map(repeat_from));
     let of_a_fast_device = EditRequest { after: vec![id(1, 1)], ..sealed(NOON + 600_000, &[add("eggs", 1)]) };
     for earlier in [vec![repeat_from(NOON - 1)], many, vec![of_a_fast_device]] {
-        assert_eq!(FORMATS.map(|list_at| milk_after_a_repeat_behind(list_at, &earlier, 0)), [2, 2]);
+        assert_eq!(FORMATS.map(|list_at| milk_after_a_repeat_behind(list_at, &earlier, 0)), [2; 3]);
     }
 }
 
@@ -593,7 +593,7 @@ fn milk_after_an_add_at_an_empty_disk(list_at: NewList, lead_millis: u64) -> i64
 
 #[test]
 fn an_add_at_an_empty_disk_shows_after_a_clock_went_back() {
-    assert_eq!(FORMATS.map(|list_at| milk_after_an_add_at_an_empty_disk(list_at, 0)), [1, 1]);
+    assert_eq!(FORMATS.map(|list_at| milk_after_an_add_at_an_empty_disk(list_at, 0)), [1; 3]);
     assert_eq!(milk_after_an_add_at_an_empty_disk(Replica::list_of_format_6, 60_000), 1);
 }
 

@@ -57,7 +57,9 @@ fn replicas_that_made_different_shadows_give_one_winner() {
         gus@central add milk 1  -> ok
         gus@central claim milk  -> lost to fay | lost to fay, unheard west
     ";
-    with_two_salvagers(6, ["central", "west"], NEW_INCARNATION, claims);
+    for format in [6, 7] {
+        with_two_salvagers(format, ["central", "west"], NEW_INCARNATION, claims);
+    }
 }
 
 /// Catches `make-shadows-at-once`. In format 5 no entry would repair the difference.
@@ -70,13 +72,22 @@ fn a_seat_makes_no_shadows_while_an_earlier_one_is_about_to() {
 /// Catches `make-shadows-on-an-ended-incarnations-answer`: the shadow of the eggs covers the milk, which is then lost.
 #[test]
 fn a_peer_that_has_restarted_is_asked_again_before_shadows_are_made() {
-    with_two_salvagers(6, ["west", "central"], "", "settle \n fay@east claim milk -> won 1");
+    for format in [6, 7] {
+        with_two_salvagers(format, ["west", "central"], "", "settle \n fay@east claim milk -> won 1");
+    }
 }
 
 /// The milk is whole on central's disk. Its shadow has a lower number than that of the eggs, and must not pass for merged.
 #[test]
 fn an_edit_behind_a_hole_is_saved_though_its_disk_returns_after_a_later_one_was() {
-    with_two_salvagers(6, ["west", "central"], NEW_INCARNATION, "settle \n fay@east claim milk -> won 1");
+    for format in [6, 7] {
+        with_two_salvagers(
+            format,
+            ["west", "central"],
+            NEW_INCARNATION,
+            "settle \n fay@east claim milk -> won 1",
+        );
+    }
 }
 
 /// West takes the `skipped` edit and then the `saved` ones, which only central gets. Both logs have a hole before those, and
