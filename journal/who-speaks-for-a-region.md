@@ -36,7 +36,8 @@ To ask all five would be simpler, but a node with a full disk, or one that await
 
 ## Checks
 
-The model `heirs` has 3.0 million states with no violation, and catches six planted mistakes. Its first form kept who had answered the roll call and the heir, and did not end in 100 s.
+The model `heirs` has 3.1 million states with no violation, and catches six planted mistakes. Its first form kept who had answered the roll call and the heir, and did not end in 100 s.
+Its second missed one of the six, since a candidate could not learn of a later term and stand again.
 Seven stories are in `rules/replacing.rs`. Every seed with `late-returns` and five regions now ends with the scene in `demands/replacements.rs`, since in a storm the news always won the race.
 
 ## Cost

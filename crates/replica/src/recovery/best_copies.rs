@@ -36,7 +36,7 @@ impl Replica {
     }
 
     /// Whether the leader may be about to bring turns that this replica lacks though it has passed their indexes.
-    pub(super) fn awaits_best_copies(&self, cx: &Context) -> bool {
+    pub fn awaits_best_copies(&self, cx: &Context) -> bool {
         self.awaits_first_term_since_loss()
             || self.standing.awaited_first_term_at.is_some_and(|at| cx.since(at) < SNAPSHOT_WITHIN)
     }
