@@ -18,6 +18,7 @@ Each says what is left, and whether a fix for that has been tried.
 - [One session's failover closed a list at the majority](failover-closed-a-list.md)
 - [A counter was disputed by any repeat of an id that a node had made, and then counted it twice](counter-forgot-the-ids-of-nodes.md)
 - [A put from a fast clock hides later ones](fast-clock-hides-later-puts.md)
+- [One household's longest batches got a neighbour's edit refused](long-batches-filled-the-logs-queue.md)
 - [The checker did not know that a lagging replica refuses a blurred token](blurred-token-at-a-lagging-replica.md)
 - [An old node ignores `expect` and `exact` over plain gRPC](old-node-ignores-expect.md)
 - [Wrong answers after holes in logs and an accepted loss](five-seeds-with-holes.md)
