@@ -18,6 +18,7 @@ with two to four times more work than cores, and each failure was traced. Most w
 
 It failed in a run of CI, and then 2 of 10 times on 5a63d1f7 and 1 of 10 on the new build, beside load. The test was wrong. It rots the rows that have a certain text, which each list gets last.
 A periodic checkpoint during the set-up can store one list after its checkouts and before that text. That row survives, and the list rightly goes on in its own round. The case now counts the checkpoints of its set-up, and allows no more such lists than those. It then passed 12 of 12.
+A model that had not written that confirmed the diagnosis, and had each such list show a field that only its own row has.
 
 In the same run `stress-02` did not come to rest, while its proxy stood still for 24 s on a machine at a load of 145. Both builds then passed it twice, in the same time. Nothing was changed.
 
