@@ -29,6 +29,7 @@ These twelve, in this order, explain most of the design.
 | **The core** | |
 | [protocol](protocol.md) | Where Trellis departs from the paper: two points instead of a freeze, and entries that name their turn |
 | [who-speaks-for-a-region](who-speaks-for-a-region.md) | A replaced node cannot speak for its heir's edits: five designs, and why the heir waits for a leader |
+| [cost-of-format-7](cost-of-format-7.md) | What the fixes of format 7 cost on the slice |
 | [second-reading-with-format-7](second-reading-with-format-7.md) | Which checks and promises got looser with format 7, by a reader who changed none |
 | [testing-losses-libraries-and-erasing](testing-losses-libraries-and-erasing.md) | What three new testers found after accepted losses, in the libraries and in erasing, and their leads |
 | [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) | Fixing what an edit takes in its request. It replaces the rules of `lattice`, `edit-names` and `late-copies-and-gaps` |

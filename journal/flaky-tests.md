@@ -25,6 +25,8 @@ In the same run `stress-02` did not come to rest, while its proxy stood still fo
 `an_id_too_old_to_judge_never_runs` failed in that run too: a new id that was two hours old ran. It passed 6 of 6 alone. By reading, a node refuses such an id only while every region's clock has a vote, and a stall of two seconds drops the votes.
 That code has not changed since 5a63d1f7, and the cause is not shown. The floods ran beside it, and now have a phase of their own. The test is unchanged.
 
+In the next run, `no_claim_fails_while_the_cluster_doubles_and_halves` had one claim `overloaded` and one `unknown`, with its generator 350 ms late. It had passed in the run before. That is not traced, and the test is unchanged.
+
 ## A first copy that comes last
 
 The libraries' run under faults lost an acknowledged `add` in 2 of about 70 runs. A gateway held up the first copy of a `set`, which has no

@@ -12,7 +12,8 @@ So the claims in such a copy are kept too. A term counts as the first by its num
 
 My first form caught up only from a peer whose `copied` was beyond the log. That mended the joining node, but a fetch raises no `copied`. Its successor waited for ever for a replaced node that had erased its copy meanwhile, until a declined listing counted as an empty one.
 The background comparison used to find the missing turn before the snapshot came, and called it a difference. It now leaves that to the snapshot for five seconds.
-A replica does not call itself settled until then either. At first it did, and a story's claim came in the middle of all this, and named every region as unheard.
+A story's claim was appended just after the move, while its coordinator still caught up, and named every region as unheard. So the leader also waits for its followers, for up to five seconds.
+I first had replicas not call themselves settled meanwhile. That made seeds 2381 and 2834 settle too late, and was taken back.
 
 **Tests.** `a_loss_in_the_middle_of_a_move_goes_on_from_the_successors_copy`, `the_first_leader_after_a_loss_goes_on_from_a_list_that_is_ahead_of_every_log`, `losses-03` and `losses-04`. The rule has no model yet.
 

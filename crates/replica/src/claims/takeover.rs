@@ -15,7 +15,7 @@ use crate::replica::Replica;
 pub struct Leadership {
     term: u64,
     is_open: bool,
-    /// Its log is about to move, so it proposes nothing.
+    /// Its log is moving, so it proposes nothing.
     pub is_on_hold: bool,
     /// The last turn that earlier terms have given out, for each object that may not have taken it yet.
     inherited: BTreeMap<Key, u64>,

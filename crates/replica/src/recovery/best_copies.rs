@@ -36,9 +36,16 @@ impl Replica {
     }
 
     /// Whether the leader may be about to bring turns that this replica lacks though it has passed their indexes.
-    pub fn awaits_best_copies(&self, cx: &Context) -> bool {
+    pub(super) fn awaits_best_copies(&self, cx: &Context) -> bool {
         self.awaits_first_term_since_loss()
             || self.standing.awaited_first_term_at.is_some_and(|at| cx.since(at) < SNAPSHOT_WITHIN)
+    }
+
+    /// Whether it has just moved its log, and a follower is still catching up. That one would miss the entry of its own claim.
+    pub fn awaits_followers_after_loss(&self, cx: &Context) -> bool {
+        self.standing.awaited_first_term_at.is_some_and(|at| cx.since(at) < SNAPSHOT_WITHIN)
+            && self.group.leading_term().is_some()
+            && self.group.has_a_follower_without_its_log()
     }
 
     /// For a leader that has yet to open its term. A damaged replica's objects are left to its repair, which may need the term.
