@@ -26,6 +26,7 @@ In the same run `stress-02` did not come to rest, while its proxy stood still fo
 That code has not changed since 5a63d1f7, and the cause is not shown. The floods ran beside it, and now have a phase of their own. The test is unchanged.
 
 In the next run, `no_claim_fails_while_the_cluster_doubles_and_halves` had one claim `overloaded` and one `unknown`, with its generator 350 ms late. It had passed in the run before. That is not traced, and the test is unchanged.
+`users-04` did not form its cluster in that run, while a release build ran beside the calm cases. It passed 3 of 3 afterwards on a quiet machine, and is unchanged too.
 
 ## A first copy that comes last
 
